@@ -16,3 +16,6 @@ It adds a field to the join and to the control log, which an older controller dr
 ## Test
 `UnequalTimeoutsTest.workersWithALongerTimeoutAreNotFencedOverAndOver`, which was an expected failure before the fix, and `theNextLeaderWaitsAsLongForThem`.
 On real processes, the first reproduction now has no fence in 20 s.
+
+## Attacked
+Both tests fail when the leader ignores the worker's timeout.

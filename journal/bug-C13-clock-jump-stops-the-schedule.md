@@ -11,7 +11,8 @@ In the simulator, the controllers' clocks were 23.5 hours ahead for ten seconds.
 ## Fix
 A `sizedMillis` that is over ten seconds ahead of the leader's clock counts as none. So the schedule's present entry is applied again, and the next sizing records the right time.
 
-If instead the leader's clock is set back by more than that, the schedule's entry for the wrong time overrules an operator's `rescale` that seems to lie in the future.
-
 ## Test
 `OperationsTest.aScheduleIsKeptAfterTheLeadersClockWasAheadForAMoment`, which was an expected failure before the fix.
+
+## Attacked
+A clock that was set back undid an operator's `rescale`. The rule above now holds only for a size that is the schedule's own: [Y3](bug-Y3-clock-set-back-undoes-a-rescale.md). The first reproduction is the test, and still passes.

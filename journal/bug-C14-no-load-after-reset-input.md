@@ -13,3 +13,6 @@ A unit test of the counter shows it. The effect on the job was only read: after 
 
 ## Test
 `LoadPolicyTest.countsArrivalsAgainAfterTheInputWasCreatedAgain`, which was an expected failure before the fix. It now also tells `Arrivals` of the new topic.
+
+## Attacked
+The test is the first reproduction, and fails if `Arrivals` keeps its ends. That `Autopilot` shows it the inputs was only read.

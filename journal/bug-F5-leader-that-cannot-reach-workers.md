@@ -23,3 +23,6 @@ With one controller, ranges whose owner dies during such a cut wait until it is 
 ## Test
 In `SickMembersTest`, `aLeaderThatCannotReachItsWorkersLeavesThemAtWork` was an expected failure before the fix. Four more tests cover a cut in both directions, workers that are all restarted during the cut, a cut of every controller, and a single deaf worker.
 On real processes, the first reproduction now has one fence, of the worker that was restarted. The standby took over 14 s after the cut began, and every partition gave results again.
+
+## Attacked
+A cut into equal halves leaves the lead where it is, and the job goes on (`aCutIntoEqualHalvesLeavesTheLeadWhereItIs`). If the workers on the leader's side then died, the standby could wait for ever: [Y2](bug-Y2-leader-alone-with-dead-workers.md).

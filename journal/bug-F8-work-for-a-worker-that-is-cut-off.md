@@ -19,3 +19,7 @@ A worker that reaches its journal's broker but not an input's counts as fit.
 ## Test
 `SickMembersTest.aWorkerThatCannotReachKafkaIsNotGivenWorkAgainAndAgain` and `aSpareThatCannotReachTheStoreIsPassedOverForOneThatCan`, which were expected failures before the fix.
 On real processes, a worker that was cut from Kafka for 104 s was given no ranges again, and no partition was silent for over 2 s. The spare with no store was passed over, and the failover landed in 2.1 s.
+
+## Attacked
+If only a sick worker is left, it is given the ranges (`aSickWorkerIsGivenTheRangesIfNoOtherIsLeft`). By reading, a worker that makes others be passed over can always be given ranges itself, in an upgrade too.
+A worker that is cut only from its input's broker is not replaced: [Y4](bug-Y4-worker-cut-from-its-input.md).

@@ -14,3 +14,6 @@ Once a new leader has heard from every worker, it plans a rebalance if an active
 
 ## Test
 `UnfinishedFenceWithNoSpareTest`, in the simulator, which was an expected failure before the fix.
+
+## Attacked
+The test fails without the fix. The first reproduction, on real processes, now ends with two ranges on each worker and every count right.

@@ -20,3 +20,6 @@ The cost is one failover. A store that answers a worker's reads but refuses its 
 
 ## Test
 In `SickMembersTest`, `aWorkerWithAFullDiskGivesItsRangesToASpare` was an expected failure before the fix. Three more tests cover the worker's return, an active worker that loses the store, and a store that is down for all.
+
+## Attacked
+`aWorkerThatHasTheLastCopyOfARunIsNotFencedForLosingTheStore` was added, and fails without the guard for a store that lacks a file. By reading, a trial file that a crash leaves behind is not taken for a run, nor for a stranger's file.

@@ -19,3 +19,6 @@ Revocation lists are still not read; replacing the authority is the way to shut 
 ## Test
 `MutualTlsTest.theHolderOfAStolenKeyIsNotHeardOnceItsAuthorityIsRemoved`, which was an expected failure before the fix, and `aChangeOfAuthorityInThreeStepsLooksLikeNobodysDeath`.
 `aRenewalAdmitsTheNewAuthorityAndLeavesOpenConnectionsAlone` now keeps the old authority beside the new, as the documented steps do. The flood has no test, since whether it fences anybody depends on the machine.
+
+## Attacked
+A connection that was accepted at the moment of the renewal escaped the review: [Y6](bug-Y6-connection-during-a-renewal.md).

@@ -13,3 +13,6 @@ A node whose own certificate is out of date by its clock says so, with both date
 
 ## Test
 `CertificateDatesIT.aNodePastItsCertificatesDatesWaitsToo`, which was an expected failure before the fix.
+
+## Attacked
+A real controller with an expired certificate said so every five seconds, and went on with its start when the files were renewed.

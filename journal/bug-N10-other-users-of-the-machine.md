@@ -19,3 +19,7 @@ The directories above a cluster's are not checked: whoever owns one can swap wha
 ## Test
 `LocalClusterBugsIT.otherUsersCannotEnterTheClustersDirectory` and `aRecordThatAnotherUserPlantedIsRefused`, which runs only as root, were expected failures before the fix. `ClusterDirectoryTest` covers directories that exist, and the store.
 On real processes, the other user can no longer read the state, and the planted directory is refused.
+
+## Attacked
+After `up --secrets` in an open directory that was there already, the user `nobody` could read only `cluster.json`, which has the job's parameters, and three files with no state and no key in them.
+By reading, the pods of `deploy/kubernetes` are not affected: they make their own `runs` in an empty volume, and their store is S3. The directories above a cluster's are still not checked.

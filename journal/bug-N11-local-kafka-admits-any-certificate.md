@@ -16,3 +16,6 @@ Connections that are open stay open. Nodes read their settings for Kafka only at
 
 ## Test
 `LocalClusterBugsIT.itsKafkaTurnsAwayACertificateWithoutTheMemberName`, which was an expected failure before the fix, and `itsKafkaFollowsAChangeOfAuthority`.
+
+## Attacked
+In the first reproduction, the certificate without the member name now reads nothing and its event is not counted. After the change of authority the old certificate reads nothing, and a new worker starts.

@@ -43,3 +43,6 @@ Each of these was an expected failure before the fix, except the second of item 
 5. `DefencesTest.aNodeThatIsStartingTellsAProbeWithNoTokenThatItIsNotReady`
 6. `OverridesTest.aChunkThatNoMoveCouldUseIsRefused`
 7. `LongCommitIntervalTest`, in the simulator
+
+## Attacked
+On real processes, with 100 MB of state: a chunk of 1GiB is refused. With chunks and blocks of 4MiB, and with `commit-interval=10s`, every read was answered before and after a grow and a restart.

@@ -20,3 +20,7 @@ It costs one more short process for each start. Arguments in Latin-1 are now ref
 ## Test
 `LocalClusterBugsIT`: `aWorkerThatIsStartedWithNoLocaleGetsTheClustersParameters` and `aWorkerTakesNoParameterFromTheShellThatRescales`, which were expected failures before the fix, and `anArgumentThatIsNotUtf8IsRefused`.
 On real processes, both first reproductions now give every key the same parameter.
+
+## Attacked
+Every variable that the documents name for a node or a broker is either handed down or recorded by `up`. A variable of the job's own that begins with `TIDEWATER_` is not handed down.
+`MixedBuildsTest` was added for the problem that `status` shows after ten minutes, and fails without it.

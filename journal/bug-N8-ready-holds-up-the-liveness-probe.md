@@ -15,3 +15,6 @@ but the first request after the engine got stuck is answered with 200.
 ## Test
 `ProbesTest`, which was an expected failure before the fix. `MonitorTest` checks that a stuck worker is not ready.
 On real processes, with forty callers of `/v1/ready`, each liveness probe now took 0.11 s at most.
+
+## Attacked
+By reading, nothing that an open route calls waits for the engine. Nothing broke.

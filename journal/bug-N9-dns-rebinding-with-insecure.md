@@ -13,3 +13,6 @@ Without secrets, a node answers only to addresses, `localhost`, and the names in
 
 ## Test
 `DefencesTest.aTrustedNetworkDoesNotLetInAPageWhoseNameWasRebound`, which was an expected failure before the fix, and `aTrustedNetworkMayUseTheNamesThatTheNodeIsToldOf`.
+
+## Attacked
+The first reproduction now gets 403 for the read and for the rescale. Probes that came by name were refused too: [Y5](bug-Y5-probes-by-name-refused.md).

@@ -12,4 +12,7 @@ A worker that is behind is sent its assignment again, and `Assignments.send` hol
 No assignment is built for a worker while one that is new enough is waiting. Once 10,000 effects wait, the leader ignores joins, puts off evictions and declines requests about savepoints, all of which are repeated.
 
 ## Test
-`WaitingAssignmentsTest` counts the assignments that leave when the log is back after ten minutes. It counted 4,809 without the fix, and allows 50. The limit of 10,000 has no test.
+`WaitingAssignmentsTest` counts the assignments that leave when the log is back after ten minutes. It counted 4,809 without the fix, and allows 50.
+
+## Attacked
+`noMoreThanTenThousandAnswersWaitForTheControlLog` was added. Without the limit, 36,000 answers waited. With it, a worker still joins once the log is back.

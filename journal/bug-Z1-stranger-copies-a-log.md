@@ -20,3 +20,7 @@ A cluster that lets any client read everything needs no secret, and its calls ar
 
 ## Test
 `PeerSecretTest`. Its `aStrangerIsGivenNothing` gets the log from a witness that has no secret, as all were before. `chaos --tls` runs its brokers with the option.
+
+## Attacked
+The framing was read, and nothing broke. Each key serves one direction of one call, frames cannot be reordered or dropped, and an end of the wire is an error.
+While the option is being added, a waiting broker without it takes a caller's random number for an id. It asks only the voters and replicas that it knows, so that is harmless.

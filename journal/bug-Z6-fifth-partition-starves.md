@@ -15,3 +15,6 @@ Free places are held for the partitions that have been turned away, in that orde
 
 ## Test
 `FetchedRecordsTest.aPlaceThatComesFreeGoesToThePartitionThatHasWaitedLongest` fails without the fix.
+
+## Attacked
+By reading, a partition that is first in line gets the next free place, and one that stops asking loses its turn after ten seconds. Nothing broke.

@@ -9,6 +9,7 @@ rule_files:
 scrape_configs:
   - job_name: metering
     # Every controller and every worker, at its --http address. On Kubernetes, discover the pods instead.
+    # A node without --secrets answers only to addresses and to the names in --http, --advertise and --http-name.
     static_configs:
       - targets: ["ctl:8000", "host1:8001", "host2:8001"]
     # For nodes that run with --secrets:

@@ -81,8 +81,14 @@ public final class MutualTls {
 
     /** The connection is then reviewed at each renewal, until it is closed. */
     void secure(Channel channel, BiFunction<MutualTls, ByteBufAllocator, SslHandler> end) {
-        SslHandler handler = end.apply(this, channel.alloc());
-        open.put(channel, handler);
+        SslHandler handler;
+        Contexts used;
+        // A renewal between these two steps would miss the connection, which would then trust the old authorities.
+        do {
+            used = contexts;
+            handler = end.apply(this, channel.alloc());
+            open.put(channel, handler);
+        } while (!used.equals(contexts));
         var _ = channel.closeFuture().addListener(_ -> open.remove(channel));
         channel.pipeline().addLast(handler);
     }

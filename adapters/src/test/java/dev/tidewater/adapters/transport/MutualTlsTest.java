@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.adapters.tls.Authority;
@@ -8,12 +9,15 @@ import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network.Lane;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -166,6 +170,25 @@ class MutualTlsTest extends NetworkContract {
                 assertThat(one.next()).isEqualTo(new byte[] {2});
             }
         }
+    }
+
+    @Test
+    void aConnectionThatIsAcceptedDuringARenewalDoesNotKeepTheOldAuthority() throws Exception {
+        Identity next = new Authority(TOMORROW).issue(NAME, TOMORROW);
+        MutualTls tls = new MutualTls(member);
+        EmbeddedChannel channel = new EmbeddedChannel();
+        List<SslHandler> made = new ArrayList<>();
+
+        tls.secure(channel, (end, allocator) -> {
+            made.add(end.accepting(allocator));
+            if (made.size() == 1) {
+                assertThatCode(() -> tls.renew(next)).doesNotThrowAnyException();
+            }
+            return made.getLast();
+        });
+
+        assertThat(channel.pipeline().get(SslHandler.class)).isNotNull().isNotSameAs(made.getFirst());
+        channel.finishAndReleaseAll();
     }
 
     private static Identity trusting(Identity own, Identity too) {

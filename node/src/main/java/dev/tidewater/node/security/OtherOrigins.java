@@ -48,7 +48,8 @@ final class OtherOrigins implements Guard {
     @Override
     public Optional<Response> refusal(Request request, Route.Access access) {
         String host = request.header("Host").orElse("localhost");
-        if (!isOwnName.test(host.replaceFirst(":[0-9]*$", ""))) {
+        // A probe comes by whatever name its supervisor knows, and a refusal would get a sound node restarted.
+        if (access != Route.Access.OPEN && !isOwnName.test(host.replaceFirst(":[0-9]*$", ""))) {
             return forbidden(
                     "without --secrets, a node answers only to an IP address, localhost, and the names in --http, --advertise and --http-name");
         }

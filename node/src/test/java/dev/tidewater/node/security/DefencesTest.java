@@ -98,6 +98,14 @@ class DefencesTest {
     }
 
     @Test
+    void aProbeMayComeByAnyName() throws IOException {
+        serve(Defences.raise(plain(true), EVERYWHERE, EVERYWHERE));
+
+        assertThat(send("GET /open", "Host: balancer.example:8")).startsWith("HTTP/1.1 200");
+        assertThat(send("GET /read", "Host: balancer.example:8")).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
     void aTrustedNetworkMayUseTheNamesThatTheNodeIsToldOf() throws IOException {
         serve(Defences.raise(
                 new Protection(Optional.empty(), true, Optional.empty(), List.of("ctl-1.example")),

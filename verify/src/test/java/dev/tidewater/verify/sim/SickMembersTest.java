@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -186,6 +187,80 @@ class SickMembersTest extends StagedJob {
                 .anyMatch(problem -> problem.startsWith(sick.workerId() + " is given no ranges, since its disk"));
         mendAndCatchUp(mend);
         await("all to be at work", () -> inRole(JobStatus.Role.ACTIVE).contains(sick));
+    }
+
+    @Test
+    void aStandbyTakesOverFromALeaderWhoseSideOfACutHasDied() {
+        Machine leader = leader();
+        List<Machine> near = cluster.workers().subList(0, 8);
+        divide(leader, near);
+        loadFor(MINUTE);
+        assertThat(missingAfterAPause()).isEmpty();
+        assertThat(leader()).isEqualTo(leader);
+
+        near.forEach(Machine::losePower);
+        loadFor(MINUTE);
+
+        assertThat(missingAfterAPause()).isEmpty();
+        assertThat(leader()).isNotEqualTo(leader);
+    }
+
+    @Test
+    void aCutIntoEqualHalvesLeavesTheLeadWhereItIs() {
+        cluster.workers().getLast().retire();
+        loadFor(15);
+        Machine leader = leader();
+
+        divide(leader, cluster.workers().subList(0, 4));
+        for (int minute = 0; minute < 3; minute++) {
+            loadFor(MINUTE);
+            assertThat(missingAfterAPause()).isEmpty();
+            assertThat(leader()).isEqualTo(leader);
+        }
+    }
+
+    @Test
+    void aSickWorkerIsGivenTheRangesIfNoOtherIsLeft() {
+        Machine last = inRole(JobStatus.Role.ACTIVE).getFirst();
+        Runnable mend = last.disk().fill();
+        loadFor(3 * MINUTE);
+        assertThat(inRole(JobStatus.Role.SPARE)).contains(last);
+
+        cluster.workers().stream().filter(worker -> !worker.equals(last)).forEach(Machine::retire);
+        loadFor(30);
+
+        assertThat(inRole(JobStatus.Role.ACTIVE)).containsExactly(last);
+        assertThat(status().unowned()).isEmpty();
+        mendAndCatchUp(mend);
+    }
+
+    @Test
+    void aWorkerThatHasTheLastCopyOfARunIsNotFencedForLosingTheStore() {
+        snapshotUntil(() -> cluster.store().runs().size() >= scenario.partitions());
+        Machine sick = inRole(JobStatus.Role.ACTIVE).getFirst();
+        List<Term> terms = terms();
+
+        Runnable mend = world.weather().cut(Set.of(sick.host()), Set.of(Weather.STORE));
+        var _ = cluster.store().lose(sick.disk().list());
+        loadFor(3 * MINUTE);
+
+        assertThat(cluster.store().lost()).isNotEmpty();
+        assertThat(terms()).isEqualTo(terms);
+        assertThat(missingAfterAPause()).isEmpty();
+        mendAndCatchUp(mend);
+    }
+
+    /** The leader and some workers are on one side, and every other node is on the other. All reach Kafka and the store. */
+    private void divide(Machine leader, List<Machine> workers) {
+        Set<String> near = Stream.concat(Stream.of(leader), workers.stream())
+                .map(Machine::host)
+                .collect(Collectors.toSet());
+        Set<String> far = cluster.machines().stream()
+                .map(Machine::host)
+                .filter(host -> !near.contains(host))
+                .collect(Collectors.toSet());
+        world.weather().cut(near, far);
+        world.weather().cut(far, near);
     }
 
     private Machine leader() {

@@ -18,16 +18,21 @@ public sealed interface ControlRecord {
     @Case(1)
     record Claim(@Field(1) Address controller) implements ControlRecord {}
 
-    /** Counts if it has the latest claim's generation and the next number. With no events, it is a sign of life. */
+    /**
+     * Counts if it has the latest claim's generation and the next number. With no events, it is a sign of life.
+     *
+     * @param alone whether the leader hears no worker
+     */
     @Case(2)
     record Batch(
             @Field(1) long generation,
             @Field(2) long number,
             @Field(3) List<ControlEvent> events,
-            @Field(value = 33, optional = true) long address)
+            @Field(value = 33, optional = true) long address,
+            @Field(value = 72, optional = true) boolean alone)
             implements ControlRecord, Addressed {
         public Batch(long generation, long number, List<ControlEvent> events) {
-            this(generation, number, events, 0);
+            this(generation, number, events, 0, false);
         }
     }
 

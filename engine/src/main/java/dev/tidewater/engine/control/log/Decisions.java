@@ -43,6 +43,7 @@ public final class Decisions {
     private long restatedOffset;
 
     private boolean mustRestate;
+    private boolean alone;
 
     public Decisions(
             Ports ports, Settings settings, Partition log, ControlState state, long generation, Runnable onFenced) {
@@ -61,6 +62,11 @@ public final class Decisions {
     /** The listener sees each event just before it is applied. */
     public void beforeEach(Consumer<ControlEvent> listener) {
         beforeEach = listener;
+    }
+
+    /** Sets what the standbys are told with each record from now on. */
+    public void noteWhetherAlone(boolean hearsNoWorker) {
+        alone = hearsNoWorker;
     }
 
     /** The events of one turn of the loop go in one record, so they count together or not at all. */
@@ -193,7 +199,8 @@ public final class Decisions {
             unsent.add(state.restate());
             state.apply(unsent.getFirst());
         }
-        ControlRecord.Batch batch = new ControlRecord.Batch(generation, nextNumber++, unsent, appender.address());
+        ControlRecord.Batch batch =
+                new ControlRecord.Batch(generation, nextNumber++, unsent, appender.address(), alone);
         eventsInFlight = !unsent.isEmpty();
         afterInFlight = afterUnsent;
         unsent = new ArrayList<>();

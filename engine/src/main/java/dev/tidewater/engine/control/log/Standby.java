@@ -234,6 +234,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                     > settings.failureTimeout().toNanos()) {
                 heir.unanswered().waitAfresh();
             }
+            heir.unanswered().noteWhetherLeaderIsAlone(batch.alone());
             waitAfresh();
             batch.events().forEach(state::apply);
         }

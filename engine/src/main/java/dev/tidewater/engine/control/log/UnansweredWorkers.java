@@ -41,6 +41,7 @@ public final class UnansweredWorkers {
     private final Map<String, Complaint> byId = new LinkedHashMap<>();
     private ControlState state = new ControlState();
     private long doubtedSinceNanos = Long.MAX_VALUE;
+    private boolean leaderIsAlone;
 
     /** If the next leader does no better, controllers must not go on deposing each other. */
     private int doublings;
@@ -82,7 +83,14 @@ public final class UnansweredWorkers {
         doubtedSinceNanos = Long.MAX_VALUE;
     }
 
-    /** Whether this standby can reach more workers than the leader can, and has for some time. A worker that says nothing counts for the leader. */
+    void noteWhetherLeaderIsAlone(boolean alone) {
+        leaderIsAlone = alone;
+    }
+
+    /**
+     * Whether this standby can reach more workers than the leader can, and has for some time. A worker that says nothing counts for
+     * the leader, unless that hears nobody. It then fences nobody either, so its members may long be dead.
+     */
     boolean outnumberTheRest() {
         long now = loop.nanos();
         byId.values().removeIf(complaint -> now - complaint.heardNanos > TIMEOUTS_REMEMBERED * timeoutNanos);
@@ -90,11 +98,7 @@ public final class UnansweredWorkers {
                 .filter(entry -> entry.getValue().reached)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
-        if (reached.isEmpty()
-                || reached.size()
-                        <= state.members().stream()
-                                .filter(member -> !reached.contains(member.id()))
-                                .count()) {
+        if (reached.isEmpty() || (!leaderIsAlone && reached.size() <= membersBesides(reached))) {
             waitAfresh();
             doublings = now - claimedNanos > FORGOTTEN_AFTER_NANOS ? 0 : doublings;
             return false;
@@ -107,6 +111,12 @@ public final class UnansweredWorkers {
         doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
         claimedNanos = loop.nanos();
         waitAfresh();
+    }
+
+    private long membersBesides(Set<String> ids) {
+        return state.members().stream()
+                .filter(member -> !ids.contains(member.id()))
+                .count();
     }
 
     private void note(String id, Address address, boolean unanswered) {

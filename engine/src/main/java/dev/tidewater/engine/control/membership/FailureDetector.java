@@ -93,6 +93,7 @@ public final class FailureDetector {
                 unanswered += presence.unanswered ? 1 : 0;
             }
         }
+        context.decisions().noteWhetherAlone(answered + unanswered == 0);
         // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
         if (alive.stream().anyMatch(member -> roster.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
             alive.forEach(member -> check(member, roster.of(member.term()), now));

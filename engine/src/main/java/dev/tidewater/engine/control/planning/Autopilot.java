@@ -40,6 +40,9 @@ final class Autopilot {
     private final Optional<LoadPolicy> load;
     private final HotSpots hotSpots;
 
+    /** When, by its own clock, this leader first saw that the job's last sizing lies ahead. */
+    private long doubtedSinceMillis = Long.MAX_VALUE;
+
     Autopilot(LeaderContext context, Roster roster, Plans plans, Scaling scaling) {
         this.context = context;
         this.state = context.state();
@@ -118,12 +121,29 @@ final class Autopilot {
      */
     private boolean followSchedule() {
         Optional<Schedule.Change> due = scheduled()
-                .filter(change -> change.atMillis() > plans.sizedMillis())
+                .filter(change -> change.atMillis() > sizedMillis())
                 .filter(change -> load.isPresent()
                         ? change.workers() > candidates.wanted()
                         : change.workers() != candidates.wanted());
         due.ifPresent(change -> resize("schedule", change.workers()));
         return due.isPresent();
+    }
+
+    /**
+     * A time that lies ahead says nothing. If the size is the schedule's own for that time, the present entry overrules it. Any
+     * other may be an operator's, and stands until the next entry.
+     */
+    private long sizedMillis() {
+        long logged = state.plan().sizedMillis();
+        if (!plans.isSizedInTheFuture()) {
+            doubtedSinceMillis = Long.MAX_VALUE;
+            return logged;
+        }
+        doubtedSinceMillis = Math.min(doubtedSinceMillis, wallMillis());
+        boolean isScheduled = scaling.schedule()
+                .filter(schedule -> schedule.latest(logged).workers() == candidates.wanted())
+                .isPresent();
+        return isScheduled ? 0 : doubtedSinceMillis;
     }
 
     private boolean followLoad() {

@@ -108,10 +108,9 @@ final class Plans {
         return hurried;
     }
 
-    /** When the job was last sized. A time that is well ahead came from a wrong clock, and so did whatever was decided by it. */
-    long sizedMillis() {
-        long logged = state.plan().sizedMillis();
-        return logged > context.ports().loop().wallMillis() + MOST_SKEW_MILLIS ? 0 : logged;
+    /** Whether the job's last sizing seems to lie well ahead, so that either this clock is wrong or that one was. */
+    boolean isSizedInTheFuture() {
+        return state.plan().sizedMillis() > context.ports().loop().wallMillis() + MOST_SKEW_MILLIS;
     }
 
     boolean movesAnything(Proposal.Change change) {
@@ -167,14 +166,14 @@ final class Plans {
         Set<Term> before = new TreeSet<>(candidates.active());
         Set<Term> after = new TreeSet<>(change.workers());
         long nowMillis = context.ports().loop().wallMillis();
+        long sizedMillis = state.plan().sizedMillis();
+        long nextSizedMillis = isSizedInTheFuture() ? nowMillis : Math.max(nowMillis, sizedMillis + 1);
         ControlEvent.Plan plan = new ControlEvent.Plan(
                 state.plan().number() + 1,
                 change.reason(),
                 nowMillis,
                 change.wanted(),
-                change.wanted() == candidates.wanted()
-                        ? state.plan().sizedMillis()
-                        : Math.max(nowMillis, sizedMillis() + 1),
+                change.wanted() == candidates.wanted() ? sizedMillis : nextSizedMillis,
                 lastOrder);
         LOG.info(
                 "Plan {} ({}): {} ranges, {}% of the keys and {} move; {} workers",

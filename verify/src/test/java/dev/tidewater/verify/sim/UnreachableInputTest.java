@@ -1,0 +1,75 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.jobs.Ledger;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** One worker is cut from the broker that leads its input, and still reaches those of its journal and its outputs. */
+class UnreachableInputTest extends StagedJob {
+    private String cutOff = "";
+
+    @Test
+    void aWorkerThatAloneCannotReadItsInputGivesItsRangesToASpare() {
+        cluster.tap(this::tapped);
+        startAndServeEveryKey();
+
+        cutOff = operator.status().orElseThrow().workers().stream()
+                .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
+                .findFirst()
+                .orElseThrow()
+                .info()
+                .id();
+        for (int minute = 0; minute < 3; minute++) {
+            senders.touchEveryKey();
+            world.timeline().runFor(60 * SECONDS);
+        }
+        Optional<String> missing = exactlyOnce.missing();
+        cutOff = "";
+        serveEveryKey();
+
+        KnownBug.expectFailure(
+                "Y4", "Expecting an empty", () -> assertThat(missing).isEmpty());
+    }
+
+    @SuppressWarnings("unchecked")
+    private Ports tapped(Machine machine, Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (arguments != null
+                            && arguments[0] instanceof Partition partition
+                            && partition.topic().equals(Ledger.INPUT)
+                            && !cutOff.isEmpty()
+                            && cutOff.equals(machine.workerId())) {
+                        Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                        ports.loop()
+                                .schedule(
+                                        Duration.ofSeconds(1),
+                                        () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "no route")));
+                        return null;
+                    }
+                    return method.invoke(ports.log(), arguments);
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+}
