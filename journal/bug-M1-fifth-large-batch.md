@@ -21,4 +21,4 @@ In the first reproduction, run again, all 144,000 results came within 70 s, and 
 ## Attacked
 A fifth partition could starve, which is [Z6](bug-Z6-fifth-partition-starves.md).
 
-The decompressors' windows are in no budget, which is [Z10](bug-Z10-zstd-windows-outside-the-heap.md).
+The decompressors' windows were in no budget, which is [Z10](bug-Z10-zstd-windows-outside-the-heap.md).

@@ -217,7 +217,7 @@ final class FetchedRecords {
         }
         BatchReader reader = (open == null
                         ? Optional.<BatchReader>empty()
-                        : open.take(wanted.partition(), batch, nextOffset))
+                        : open.take(wanted.partition(), batch, array, start, nextOffset))
                 .orElseGet(() -> new BatchReader(batch, array, start, scratch, buffers));
         if (open != null) {
             allowedBytes = open.allowanceOf(wanted.partition());

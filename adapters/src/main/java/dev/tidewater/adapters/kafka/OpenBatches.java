@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
@@ -19,22 +20,30 @@ final class OpenBatches implements AutoCloseable {
     /** Each holds its compressed bytes and a decompressor's window. */
     private static final int MOST = 4;
 
+    /** How many of those a batch with a wide window counts for, so that only one such is open. */
+    private static final int WIDE = 3;
+
     /** Until then a place is not given up for another, or many partitions in turn would each lose theirs. */
     private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** What a read may pass over although its place cannot be kept. */
     private static final long MOST_BYTES_WITHOUT_PLACE = 64 << 20;
 
-    private record Place(Partition partition, BatchReader reader, long keptNanos) {}
+    private record Place(Partition partition, BatchReader reader, int weight, long keptNanos) {}
+
+    private record Turn(int weight, long askedNanos) {}
 
     /** The oldest first. */
     private final List<Place> places = new ArrayList<>();
 
     /** Those that have been turned away, in the order of their turns, and when each last asked. */
-    private final Map<Partition, Long> waiting = new LinkedHashMap<>();
+    private final Map<Partition, Turn> waiting = new LinkedHashMap<>();
 
     /** Whether the read under way has a place, or may take one. */
     private boolean mayKeep;
+
+    /** What the batch of the read under way counts for. */
+    private int weight = 1;
 
     private final LongSupplier nanos;
 
@@ -56,17 +65,24 @@ final class OpenBatches implements AutoCloseable {
     }
 
     void onTurnedAway(Partition partition) {
-        waiting.put(partition, nanos.getAsLong());
+        waiting.put(partition, new Turn(weight, nanos.getAsLong()));
     }
 
-    Optional<BatchReader> take(Partition partition, DefaultRecordBatch batch, long fromOffset) {
+    /** @param start where in the array the batch begins */
+    Optional<BatchReader> take(
+            Partition partition, DefaultRecordBatch batch, byte[] array, int start, long fromOffset) {
         for (int index = places.size() - 1; index >= 0; index--) {
             Place place = places.get(index);
             if (place.partition().equals(partition) && place.reader().canServe(batch, fromOffset)) {
                 mayKeep = true;
+                weight = place.weight();
                 return Optional.of(places.remove(index).reader());
             }
         }
+        int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        boolean isWide = batch.compressionType() == CompressionType.ZSTD
+                && ZstdWindow.isWide(array, start + header, batch.sizeInBytes() - header);
+        weight = isWide ? WIDE : 1;
         mayKeep = hasItsTurn(partition);
         return Optional.empty();
     }
@@ -74,10 +90,10 @@ final class OpenBatches implements AutoCloseable {
     /** Keeps the reader or closes it. */
     void keep(Partition partition, BatchReader reader) {
         if (mayKeep) {
-            if (places.size() == MOST) {
+            while (places.stream().mapToInt(Place::weight).sum() + weight > MOST) {
                 places.removeFirst().reader().close();
             }
-            places.add(new Place(partition, reader, nanos.getAsLong()));
+            places.add(new Place(partition, reader, weight, nanos.getAsLong()));
         } else {
             reader.close();
         }
@@ -86,15 +102,17 @@ final class OpenBatches implements AutoCloseable {
     /** Free places are held for those that have waited longer, as long as they go on asking. */
     private boolean hasItsTurn(Partition partition) {
         long now = nanos.getAsLong();
-        waiting.computeIfPresent(partition, (_, _) -> now);
-        waiting.values().removeIf(asked -> now - asked > IDLE_NANOS);
-        long inUse = places.stream()
+        waiting.computeIfPresent(partition, (_, _) -> new Turn(weight, now));
+        waiting.values().removeIf(turn -> now - turn.askedNanos() > IDLE_NANOS);
+        int inUse = places.stream()
                 .filter(place -> now - place.keptNanos() <= IDLE_NANOS)
-                .count();
-        long ahead = waiting.keySet().stream()
-                .takeWhile(other -> !other.equals(partition))
-                .count();
-        return inUse + ahead < MOST;
+                .mapToInt(Place::weight)
+                .sum();
+        int ahead = waiting.entrySet().stream()
+                .takeWhile(other -> !other.getKey().equals(partition))
+                .mapToInt(other -> other.getValue().weight())
+                .sum();
+        return inUse + ahead + weight <= MOST;
     }
 
     @Override

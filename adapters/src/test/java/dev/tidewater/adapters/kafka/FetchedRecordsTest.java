@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -209,7 +209,45 @@ class FetchedRecordsTest {
         long held = whileOpen - residentMebibytes();
 
         // The C library need not give freed memory back, and then this run shows nothing.
-        KnownBug.allowFailure("Z10", "to be less than", () -> assertThat(held).isLessThan(256));
+        assertThat(held).isLessThan(256);
+    }
+
+    @Test
+    void batchesWithAWideWindowAreOpenOneAtATimeAndEachHasItsTurn() {
+        SimpleRecord[] records = new SimpleRecord[100];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData narrow = shareOf(batchOf(Compression.zstd().build(), records));
+        PartitionData wide =
+                shareOf(withLargestWindow(batchOf(Compression.zstd().build(), records)));
+
+        try (OpenBatches open = new OpenBatches(() -> 0)) {
+            assertThat(readDeep(0, 98, wide, open)).isInstanceOf(Result.Ok.class);
+            assertThat(readDeep(1, 98, narrow, open)).isInstanceOf(Result.Ok.class);
+            assertThat(readDeep(2, 98, wide, open)).isInstanceOf(Result.Failed.class);
+
+            assertThat(records(readDeep(0, 99, wide, open)).offsets()).containsExactly(99);
+            assertThat(readDeep(0, 98, wide, open)).isInstanceOf(Result.Failed.class);
+            assertThat(records(readDeep(2, 98, wide, open)).offsets()).containsExactly(98);
+            assertThat(records(readDeep(2, 99, wide, open)).offsets()).containsExactly(99);
+            assertThat(records(readDeep(0, 98, wide, open)).offsets()).containsExactly(98);
+        }
+    }
+
+    @Test
+    void aWideWindowCannotHideBehindANarrowFrame() {
+        String narrow = "28b52ffd" + "0458" + "02001000" + "09000007" + "00000000";
+        String single = "28b52ffd" + "a000000100" + "03000800";
+        String wide = "28b52ffd" + "0088" + "010000";
+        String wideSingle = "28b52ffd" + "a000000004" + "010000";
+
+        assertThat(isWide(narrow + single + narrow)).isFalse();
+        assertThat(List.of(narrow + wide, single + wideSingle, narrow + "28b52ffd00", narrow + "502a4d1800000000"))
+                .allMatch(FetchedRecordsTest::isWide);
+    }
+
+    private static boolean isWide(String frames) {
+        byte[] bytes = HexFormat.of().parseHex(frames);
+        return ZstdWindow.isWide(bytes, 0, bytes.length);
     }
 
     /** As level 22 would, which takes half a minute. The window's size follows the frame's magic number and flags. */
