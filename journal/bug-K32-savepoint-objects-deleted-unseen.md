@@ -23,3 +23,6 @@ before an earlier one can still hide a claim. Nobody watches the savepoints of a
 ## Test
 `StoredStateTest.aSavepointThatLosesARunIsReportedUnasked` and `aSavepointThatVanishesWholeIsReportedUnasked` failed before the fix, and `aSavepointThatLosesItsManifestIsReportedByTheNextLeader` is new.
 `CatalogTest` has a deletion and a claim whose listings lag.
+
+## Attacked
+A refused deletion was reported as a loss, and a forced deletion of a misspelt id succeeded. Both are [Q7](bug-Q7-untrue-answers-about-deleted-savepoints.md).

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -27,7 +28,7 @@ final class DraftDisk implements Disk {
     private final Pace pace;
     private final Map<String, Checked> drafts = Collections.synchronizedMap(new HashMap<>());
 
-    private volatile boolean refused;
+    private final AtomicLong refusals = new AtomicLong();
 
     DraftDisk(Disk disk, Pace pace) {
         this.pace = pace;
@@ -58,14 +59,14 @@ final class DraftDisk implements Disk {
         try {
             disk.write(name, position, bytes, length);
         } catch (IOException e) {
-            refused = true;
+            refusals.incrementAndGet();
             throw e;
         }
     }
 
-    /** Whether a write has ever failed, as on a full disk. */
-    boolean hasRefused() {
-        return refused;
+    /** How many writes have failed, as on a full disk. */
+    long refusals() {
+        return refusals.get();
     }
 
     @Override

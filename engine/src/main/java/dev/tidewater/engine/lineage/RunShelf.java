@@ -105,8 +105,8 @@ public final class RunShelf {
         disk.write(name, position, bytes, bytes.length);
     }
 
-    public boolean mayBeFull() {
-        return disk.hasRefused();
+    public long refusedWrites() {
+        return disk.refusals();
     }
 
     /** From now on a savepoint's runs are rewritten as soon as they are here. Until then they wait for an ordinary merge. */

@@ -266,6 +266,11 @@ public final class Catalog {
         return store.size(TOMBSTONE + id).isPresent();
     }
 
+    /** Whether a deletion has begun and not ended. One that finds a claim stops there. */
+    public boolean isMarkedForDeletion(SavepointId id) throws IOException {
+        return store.size(id.prefix() + DELETING).isPresent();
+    }
+
     /**
      * Deletes what workers uploaded in vain for a savepoint that is no longer being taken.
      *

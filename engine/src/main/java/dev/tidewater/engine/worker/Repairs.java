@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
 
+    /** The disk counts as full once it has refused a write before each of so many notices in a row. */
+    private static final int NOTICES_UNTIL_FULL = 3;
+
     private final Ports ports;
     private final int blockBytes;
     private final RunShelf shelf;
@@ -43,6 +46,8 @@ final class Repairs {
     private final Deque<Run> waiting = new ArrayDeque<>();
     private List<Damage> damage = List.of();
     private boolean busy;
+    private long refusedWrites;
+    private int noticesWhileFull;
 
     Repairs(Facilities facilities, List<String> leftovers, Supplier<Restatement> restatement) {
         this.ports = facilities.ports();
@@ -59,8 +64,11 @@ final class Repairs {
         List<Run> lost = Stream.concat(missing.stream(), damage.stream().map(Damage::run))
                 .distinct()
                 .toList();
-        // A range that cannot land for want of room would never be read.
-        if (lost.isEmpty() && (!scrub.unread() || shelf.mayBeFull())) {
+        long refused = shelf.refusedWrites();
+        noticesWhileFull = refused > refusedWrites ? noticesWhileFull + 1 : 0;
+        refusedWrites = refused;
+        // The reading can take hours, for which a disk that stays full would hold up its ranges.
+        if (lost.isEmpty() && (!scrub.unread() || noticesWhileFull >= NOTICES_UNTIL_FULL)) {
             leftovers.forEach(shelf::release);
             leftovers.clear();
         }

@@ -56,6 +56,11 @@ final class JobOptions {
             description = "With --from-savepoint: accepts that results which were published after it appear again.")
     private boolean allowRepeats;
 
+    @Option(
+            names = "--skip-savepoint-check",
+            description = "With --from-savepoint: starts without reading it first, so damage shows only when it is met.")
+    private boolean skipCheck;
+
     @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)
     private List<String> abandoned = List.of();
 
@@ -92,6 +97,7 @@ final class JobOptions {
         requireSavepointIf(sameInput, "--same-input");
         requireSavepointIf(skipLostInput, "--skip-lost-input");
         requireSavepointIf(allowRepeats, "--allow-repeats");
+        requireSavepointIf(skipCheck, "--skip-savepoint-check");
         return code.toChoice(
                 Optional.ofNullable(name),
                 new Inheritance(
@@ -100,6 +106,7 @@ final class JobOptions {
                         Optional.of(sameInput),
                         skipLostInput,
                         Optional.of(allowRepeats),
+                        Optional.of(skipCheck),
                         abandoned,
                         abandonedJobs,
                         recoveredJob,

@@ -48,6 +48,7 @@ final class UpgradeCommand implements Runnable {
                         Optional.empty(),
                         false,
                         Optional.empty(),
+                        Optional.empty(),
                         abandoned,
                         List.of(),
                         Optional.empty(),

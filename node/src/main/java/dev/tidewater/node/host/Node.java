@@ -211,6 +211,7 @@ public final class Node {
                         inheritance.sameInput().orElse(false),
                         inheritance.skipLostInput(),
                         inheritance.allowRepeats().orElse(false),
+                        inheritance.skipCheck().orElse(false),
                         this::refuse));
     }
 

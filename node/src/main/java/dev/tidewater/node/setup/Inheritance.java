@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param sameInput whether its input is vouched to be the topic that a savepoint without topic ids has read
  * @param skipLostInput whether that job goes on although its input no longer has some of those offsets
  * @param allowRepeats whether that job may publish results again; a file of an earlier build does not say
+ * @param skipCheck whether that job starts before the savepoint has been read; nor does such a file say that
  * @param abandoned the names of state that earlier code declared and this does not
  * @param abandonedJobs the instances of earlier jobs of this name whose control log is gone
  * @param recoveredJob the instance of such a job that is to go on
@@ -26,6 +27,7 @@ public record Inheritance(
         Optional<Boolean> sameInput,
         boolean skipLostInput,
         Optional<Boolean> allowRepeats,
+        Optional<Boolean> skipCheck,
         List<String> abandoned,
         List<String> abandonedJobs,
         Optional<String> recoveredJob,
@@ -36,6 +38,7 @@ public record Inheritance(
             false,
             Optional.empty(),
             false,
+            Optional.empty(),
             Optional.empty(),
             List.of(),
             List.of(),
@@ -51,6 +54,7 @@ public record Inheritance(
                 origin.sameInput,
                 origin.skipLostInput,
                 origin.allowRepeats,
+                origin.skipCheck,
                 Stream.concat(before.abandoned.stream(), abandoned.stream())
                         .distinct()
                         .toList(),
@@ -76,6 +80,9 @@ public record Inheritance(
         }
         if (allowRepeats.orElse(false)) {
             arguments.add("--allow-repeats");
+        }
+        if (skipCheck.orElse(false)) {
+            arguments.add("--skip-savepoint-check");
         }
         abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
         abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));

@@ -48,9 +48,10 @@ public final class StoredSavepoints {
     /** Throws a {@link ProblemException} if it may not be deleted. */
     public void delete(SavepointId id, boolean force) throws IOException {
         if (force && catalog.find(id).isEmpty() && !catalog.wasDeleted(id)) {
-            // Somebody else has removed it, and its job says so until there is a tombstone.
+            // The id is misspelt, or somebody else has removed it, and then its job says so until there is a tombstone.
             catalog.leaveTombstone(id);
-            return;
+            throw new ProblemException(
+                    unknown(id) + ". So nothing was deleted, but a job that has reported it as gone will stop doing so");
         }
         Optional<String> refusal = catalog.delete(entryOf(id), force);
         if (refusal.isPresent()) {

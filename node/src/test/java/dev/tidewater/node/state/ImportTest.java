@@ -386,7 +386,8 @@ class ImportTest {
         assertThatThrownBy(() -> stored.delete(id, false)).hasMessageContaining("has no savepoint");
         assertThat(new Catalog(store).wasDeleted(id)).isFalse();
 
-        stored.delete(id, true);
+        // The id may as well be misspelt, and the savepoint that was meant be left.
+        assertThatThrownBy(() -> stored.delete(id, true)).hasMessageContaining("nothing was deleted");
         assertThat(new Catalog(store).wasDeleted(id)).isTrue();
     }
 

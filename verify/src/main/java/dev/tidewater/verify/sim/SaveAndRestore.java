@@ -23,7 +23,9 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -45,6 +47,7 @@ final class SaveAndRestore {
     private final boolean stops;
     private Life life;
     private int damagedReadsSpent;
+    private final Map<String, Integer> refusalsByRun = new HashMap<>();
 
     /** One job, with those who watch and harass it. */
     private final class Life {
@@ -180,7 +183,7 @@ final class SaveAndRestore {
         });
         damagedReadsSpent = damagedReadsOfManifest(savepoint.id());
         Origin origin =
-                new Origin(savepoint.id(), JobSchema.of(job, List.of()), false, why -> onRefused(savepoint.id(), why));
+                new Origin(savepoint.id(), JobSchema.of(job, List.of()), false, why -> onRefused(savepoint, why));
         cluster.startFrom(stoppedItsJob(savepoint) ? origin : origin.allowingRepeats());
         cluster.ensureWorkers(world.dice().between(1, 6));
         life.storm();
@@ -194,12 +197,13 @@ final class SaveAndRestore {
                 () -> remainsOf(savepoint.id()).map(name -> "the store has " + name));
     }
 
-    /** A controller must stop if it is served a damaged manifest, and for nothing else. An operator starts it again. */
-    private void onRefused(SavepointId id, String why) {
-        if (!why.contains("cannot be read") || damagedReadsSpent >= damagedReadsOfManifest(id)) {
+    /** A controller must stop if it is served a damaged manifest or run, and for nothing else. An operator starts it again. */
+    private void onRefused(Savepoint savepoint, String why) {
+        if (why.contains("cannot be read") && damagedReadsSpent < damagedReadsOfManifest(savepoint.id())) {
+            damagedReadsSpent++;
+        } else if (savepoint.runs().stream().noneMatch(run -> isRightlyBlamed(run.name(), why))) {
             throw new Violation("P10", why);
         }
-        damagedReadsSpent++;
         world.timeline()
                 .after(
                         Timeline.SECONDS,
@@ -207,6 +211,12 @@ final class SaveAndRestore {
                             controller.kill();
                             cluster.boot(controller);
                         }));
+    }
+
+    /** Each refusal must have had a damaged read of its own. */
+    private boolean isRightlyBlamed(String run, String why) {
+        return why.contains("has a damaged run, " + run)
+                && refusalsByRun.merge(run, 1, Integer::sum) <= cluster.store().damagedReadsOf(run);
     }
 
     private static boolean stoppedItsJob(Savepoint savepoint) {

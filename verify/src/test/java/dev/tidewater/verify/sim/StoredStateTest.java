@@ -1,11 +1,14 @@
 package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.OneFile;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -15,6 +18,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,9 +27,11 @@ import org.junit.jupiter.api.Test;
 class StoredStateTest extends StagedCounts {
     private static final int TEN_MINUTES = 600;
     private static final int BLOBS = 400;
+    private static final String STRAY_RUN = "stray.t1.r1.run";
 
     private final Catalog catalog = new Catalog(cluster.store().connect("operator"));
     private final List<String> refusals = new ArrayList<>();
+    private int refusedWrites;
 
     @BeforeEach
     void startAndSnapshot() {
@@ -82,6 +89,59 @@ class StoredStateTest extends StagedCounts {
     }
 
     @Test
+    void aDiskThatRefusesWritesForAMomentKeepsItsOldFiles() {
+        Machine worker = restartWhileTheStoreServesNoRun();
+        List<String> old = worker.disk().list();
+        refusedWrites = 1;
+        send("other", "count");
+        pass(60);
+
+        assertThat(refusedWrites).isZero();
+        assertThat(worker.disk().list()).containsAll(old);
+    }
+
+    @Test
+    void aDiskThatStaysFullGivesUpItsOldFiles() {
+        Machine worker = restartWhileTheStoreServesNoRun();
+        refusedWrites = Integer.MAX_VALUE;
+        send("other", "count");
+        pass(60);
+
+        assertThat(worker.disk().list()).doesNotContain(STRAY_RUN);
+    }
+
+    /** So the worker cannot tell whether its old files are the last good copies. One of them is held for no other reason. */
+    private Machine restartWhileTheStoreServesNoRun() {
+        Machine worker = cluster.workers().getFirst();
+        worker.kill();
+        assertThatCode(() -> worker.disk().write(STRAY_RUN, 0, new byte[1], 1)).doesNotThrowAnyException();
+        cluster.tap((machine, ports) -> machine.equals(worker)
+                ? ports.withStore(failing(Store.class, ports.store(), "read"::equals))
+                        .withDisk(failing(
+                                Disk.class,
+                                ports.disk(),
+                                method -> method.equals("write") && refusedWrites > 0 && refusedWrites-- > 0))
+                : ports);
+        cluster.boot(worker);
+        pass(25);
+        assertThat(worker.disk().list()).contains(STRAY_RUN);
+        return worker;
+    }
+
+    private static <T> T failing(Class<T> port, T real, Predicate<String> fails) {
+        return port.cast(Proxy.newProxyInstance(port.getClassLoader(), new Class<?>[] {port}, (_, method, arguments) -> {
+            if (fails.test(method.getName())) {
+                throw new IOException("it fails");
+            }
+            try {
+                return method.invoke(real, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        }));
+    }
+
+    @Test
     void aRunThatIsDamagedOnADiskIsFetchedAgainBeforeTheStoreNeedsIt() throws IOException {
         Disk disk = cluster.workers().getFirst().disk();
         for (String run : cluster.store().runs()) {
@@ -126,6 +186,45 @@ class StoredStateTest extends StagedCounts {
     }
 
     @Test
+    void aReplicaThatIsMountedUnderARunningWorkerCostsNoState() {
+        var _ = snapshotToAReplicaAndLoseTheDisk();
+
+        KnownBug.expectFailure("Q8", "has lost", () -> assertRight(4));
+    }
+
+    @Test
+    void aRunThatWentToAReplicaCanBeCopiedBack() throws IOException {
+        NavigableMap<String, byte[]> replica = snapshotToAReplicaAndLoseTheDisk();
+        Store store = cluster.store().connect("operator");
+        for (String name : replica.keySet()) {
+            if (name.endsWith(".run") && store.size(name).isEmpty()) {
+                store.upload(name, new OneFile(replica.get(name)), replica.get(name).length);
+            }
+        }
+        pass(60);
+
+        assertRight(4);
+    }
+
+    private NavigableMap<String, byte[]> snapshotToAReplicaAndLoseTheDisk() {
+        Machine worker = cluster.workers().getFirst();
+        cluster.controllers().forEach(Machine::losePower);
+        NavigableMap<String, byte[]> replica = cluster.store().copy();
+        Runnable mend = cluster.store().mountReplica(worker.host(), replica);
+        count(1);
+        pass(3 * scenario.settings().snapshotAge().toSeconds());
+        assertThat(counts()).isEqualTo(upTo(3));
+
+        worker.losePower();
+        worker.disk().wipe();
+        mend.run();
+        cluster.machines().forEach(cluster::boot);
+        count(1);
+        pass(60);
+        return replica;
+    }
+
+    @Test
     void aDamagedSavepointIsNotCalledComplete() throws IOException {
         Savepoint savepoint = save();
         savepoint.runs().forEach(run -> damage(run.name()));
@@ -137,6 +236,56 @@ class StoredStateTest extends StagedCounts {
         savepoint.runs().forEach(run -> damage(run.name()));
         pass(20);
         assertThat(catalog.find(savepoint.id()).orElseThrow().condition()).isEqualTo(Catalog.Condition.COMPLETE);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void noJobStartsFromASavepointThatWasDamagedAfterItsJobEnded() throws IOException {
+        Savepoint savepoint = save();
+        endTheJob();
+        savepoint.runs().forEach(run -> damage(run.name()));
+        count(1);
+
+        startFrom(savepoint);
+
+        assertThat(refusals).anyMatch(why -> why.contains("has a damaged run"));
+        assertThat(cluster.store().names()).allMatch(name -> name.startsWith("savepoint."));
+        assertThat(catalog.find(savepoint.id()).orElseThrow().condition()).isEqualTo(Catalog.Condition.UNREADABLE);
+
+        savepoint.runs().forEach(run -> damage(run.name()));
+        cluster.machines().forEach(Machine::kill);
+        startFrom(savepoint);
+        assertThat(counts()).containsExactly(3L);
+    }
+
+    @Test
+    void aJobThatSkipsTheCheckWaitsAtTheDamageAndGoesOnOnceThatIsMended() throws IOException {
+        Savepoint savepoint = save();
+        endTheJob();
+        savepoint.runs().forEach(run -> damage(run.name()));
+        count(1);
+
+        cluster.startFrom(new Origin(savepoint.id(), JobSchema.of(cluster.job(), List.of()), false, refusals::add)
+                .allowingRepeats()
+                .unchecked());
+        rescaleToOne();
+        assertThat(refusals).isEmpty();
+        assertThat(counts()).isEmpty();
+        assertThat(problems()).anyMatch(problem -> problem.contains("has damaged"));
+
+        savepoint.runs().forEach(run -> damage(run.name()));
+        pass(60);
+        assertThat(counts()).containsExactly(3L);
+    }
+
+    @Test
+    void aSavepointWhoseDeletionWasRefusedIsNotReportedAsGone() throws IOException {
+        Savepoint savepoint = save();
+        Catalog.Entry unclaimed = catalog.find(savepoint.id()).orElseThrow();
+        assertThat(catalog.claim(savepoint.id(), "heir", 1)).isEmpty();
+        assertThat(catalog.delete(unclaimed, false).orElseThrow()).contains("heir");
+        pass(TEN_MINUTES);
+
         assertThat(problems()).isEmpty();
     }
 

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
  * @param sameInput whether an operator vouches that the input is the log that those offsets are of, if the savepoint cannot tell
  * @param skipLostInput whether to move each saved offset that its partition no longer has to the nearest one that it has
  * @param allowRepeats whether to start even if an output may have results that the job will publish again
+ * @param skipCheck whether to start without having read the savepoint's runs
  * @param onRefused is told why the job cannot start, after which the controller does nothing more
  */
 public record Origin(
@@ -22,16 +23,21 @@ public record Origin(
         boolean sameInput,
         boolean skipLostInput,
         boolean allowRepeats,
+        boolean skipCheck,
         Consumer<String> onRefused) {
     public Origin(SavepointId savepoint, JobSchema schema, boolean freshInput, Consumer<String> onRefused) {
-        this(savepoint, schema, freshInput, false, false, false, onRefused);
+        this(savepoint, schema, freshInput, false, false, false, false, onRefused);
     }
 
     public Origin allowingRepeats() {
-        return new Origin(savepoint, schema, freshInput, sameInput, skipLostInput, true, onRefused);
+        return new Origin(savepoint, schema, freshInput, sameInput, skipLostInput, true, skipCheck, onRefused);
+    }
+
+    public Origin unchecked() {
+        return new Origin(savepoint, schema, freshInput, sameInput, skipLostInput, allowRepeats, true, onRefused);
     }
 
     public Origin onTheSameInput() {
-        return new Origin(savepoint, schema, freshInput, true, skipLostInput, allowRepeats, onRefused);
+        return new Origin(savepoint, schema, freshInput, true, skipLostInput, allowRepeats, skipCheck, onRefused);
     }
 }

@@ -90,7 +90,7 @@ final class SavepointAudit {
             }
         }
         for (SavepointId id : expected) {
-            if (!found.present().contains(id) && !catalog.wasDeleted(id)) {
+            if (!found.present().contains(id) && !catalog.isMarkedForDeletion(id) && !catalog.wasDeleted(id)) {
                 found.present().add(id);
                 found.problems()
                         .add("savepoint " + id + " has gone from the store, although 'savepoint delete' was not run."

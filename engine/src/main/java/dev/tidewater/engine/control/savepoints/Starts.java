@@ -107,7 +107,7 @@ final class Starts {
             List<Log.Extent> own = extents.subList(layout.firstPartitionOf(i), layout.firstPartitionOf(i + 1));
             starts.stages.add(new StageStart(savepoint, i, stages.get(i), layout, mode, own));
         }
-        Runnable place = () -> starts.place(0);
+        Runnable place = () -> starts.checkRuns(() -> starts.place(0));
         starts.check(
                 0,
                 origin.allowRepeats()
@@ -158,6 +158,21 @@ final class Starts {
                                 next.run();
                             }
                         });
+    }
+
+    /** The runs of a stage that is repartitioned are read anyway. */
+    private void checkRuns(Runnable next) {
+        List<Layer> layers = stages.stream()
+                .filter(stage -> !origin.skipCheck() && !stage.isRepartitioned())
+                .flatMap(stage -> stage.savedLayers().stream())
+                .toList();
+        if (!layers.isEmpty()) {
+            LOG.info(
+                    "Checking {} of savepoint {}. With --skip-savepoint-check the job would start at once",
+                    Amounts.bytes(layers.stream().mapToLong(Layer::bytes).sum()),
+                    origin.savepoint());
+        }
+        SavepointCheck.run(context, origin.savepoint(), layers, problem -> problem.ifPresentOrElse(refuse, next));
     }
 
     private void place(int index) {
