@@ -14,3 +14,7 @@ It stands still only during an attempt, and does what it has put off as soon as 
 
 ## Test
 `CollectionRacesTest.theJournalIsTrimmedWhileASavepointFindsNoCut` and `runsAreDeletedWhileASavepointFindsNoCut`. Both fail without the fix.
+
+## Attacked
+By reading, a worker takes an attempt's checkpoints only after a commit that follows the request, also for `--stop`, and no checkpoint is kept from one attempt to the next. So nothing that is collected between attempts can be in a savepoint.
+200 seeds of each of the four jobs with savepoints passed.

@@ -15,3 +15,6 @@ That is one more pass over the input. A savepoint does not say which stages are 
 
 ## Test
 `ProducerStateIT.aCopyOfUnreadInputSaysWhatCompactionHasRemoved`, on a real broker.
+
+## Attacked
+With `CompactedOffsets` made to find nothing, the test fails on a real broker.

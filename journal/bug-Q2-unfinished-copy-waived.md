@@ -13,3 +13,6 @@ The option no longer has any bearing on that refusal. Whoever cannot copy again,
 
 ## Test
 `StopAtSavepointTest.aFreshInputWhoseCopyHasNotFinishedIsRefused` now tries it with the option too, and the job started without the fix.
+
+## Attacked
+By reading, every copy goes to a topic of another name, so the refusal also covers a savepoint that has no topic ids.

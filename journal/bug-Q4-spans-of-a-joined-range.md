@@ -17,3 +17,7 @@ What it cost: nothing for a range that inherits from four terms or fewer. Anothe
 
 ## Test
 `UnsavedSpansTest.aRangeThatIsJoinedFromThoseOfManyWorkersBringsOnlySomeOfTheirSpansAtATime` failed before the fix. `aJoinedRangeThatMovesOnBeforeItHasSavedItsSpansLosesNothing` hands such a range on halfway.
+
+## Attacked
+A build that brought one term's spans at a time, and saved each before the next, passed 150 seeds of each of `LEDGER`, `ALARMS`, `SAVED_LEDGER` and `STOPPED_ALARMS`.
+They saved the oldest spans over 900 times, and folded them in a frozen epoch over 800 times, amid crashes and moves. No answer was wrong.

@@ -15,3 +15,6 @@ An import without `--id` that is run again is a new import, with new ends, unles
 
 ## Test
 `LocalClusterBugsIT.aShardThatRunsLaterStartsWhereTheImportBegan`, whose last assertion failed before the fix. In the first reproduction both shards are now refused before they write anything.
+
+## Attacked
+By reading, `--start latest` cannot reach a shard, since shards need `--id`. Shards that are given different files of offsets are still joined, each with the offsets of its own partitions, so all must be given the same file.

@@ -58,7 +58,8 @@ final class JobOptions {
 
     @Option(
             names = "--skip-savepoint-check",
-            description = "With --from-savepoint: starts without reading it first, so damage shows only when it is met.")
+            description =
+                    "With --from-savepoint: starts without reading it first, so damage shows only when it is met.")
     private boolean skipCheck;
 
     @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)

@@ -101,8 +101,9 @@ public final class SavepointRoutes {
         Result<Saves> answer = engine.saves(new AbandonSave(id));
         if (answer instanceof Result.Ok<Saves>(Saves saves)
                 && notInStore(saves.only(id)).findAny().isEmpty()) {
-            if (stored.find(id).isEmpty() && !request.isSet("force")) {
-                return Response.error(HTTP_NOT_FOUND, StoredSavepoints.unknown(id));
+            if (stored.find(id).isEmpty()) {
+                return Response.error(
+                        HTTP_NOT_FOUND, request.isSet("force") ? stored.giveUp(id) : StoredSavepoints.unknown(id));
             }
             stored.delete(id, request.isSet("force"));
         }

@@ -47,16 +47,19 @@ public final class StoredSavepoints {
 
     /** Throws a {@link ProblemException} if it may not be deleted. */
     public void delete(SavepointId id, boolean force) throws IOException {
-        if (force && catalog.find(id).isEmpty() && !catalog.wasDeleted(id)) {
-            // The id is misspelt, or somebody else has removed it, and then its job says so until there is a tombstone.
-            catalog.leaveTombstone(id);
-            throw new ProblemException(
-                    unknown(id) + ". So nothing was deleted, but a job that has reported it as gone will stop doing so");
+        if (force && catalog.find(id).isEmpty()) {
+            throw new ProblemException(giveUp(id));
         }
         Optional<String> refusal = catalog.delete(entryOf(id), force);
         if (refusal.isPresent()) {
             throw new ProblemException(refusal.get());
         }
+    }
+
+    /** For an id that the store lacks, which is misspelt or has been removed by somebody else. Returns what to say. */
+    String giveUp(SavepointId id) throws IOException {
+        catalog.leaveTombstone(id);
+        return unknown(id) + ". So nothing was deleted, but a job that has reported it as gone will stop doing so";
     }
 
     /** Joins the shards of an import into a savepoint. Throws a {@link ProblemException} unless all are there. */

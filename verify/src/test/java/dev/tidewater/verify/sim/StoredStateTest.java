@@ -129,16 +129,17 @@ class StoredStateTest extends StagedCounts {
     }
 
     private static <T> T failing(Class<T> port, T real, Predicate<String> fails) {
-        return port.cast(Proxy.newProxyInstance(port.getClassLoader(), new Class<?>[] {port}, (_, method, arguments) -> {
-            if (fails.test(method.getName())) {
-                throw new IOException("it fails");
-            }
-            try {
-                return method.invoke(real, arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        }));
+        return port.cast(Proxy.newProxyInstance(
+                port.getClassLoader(), new Class<?>[] {port}, (_, method, arguments) -> {
+                    if (fails.test(method.getName())) {
+                        throw new IOException("it fails");
+                    }
+                    try {
+                        return method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
     }
 
     @Test

@@ -99,7 +99,7 @@ final class SavepointCheck {
             return Optional.empty();
         }
         catalog.noteDamage(damage.get());
-        return Optional.of("savepoint " + id + " has a damaged run, " + damage.get().run().name()
-                + ". Restore that object from a backup, or start from another savepoint");
+        return Optional.of("savepoint " + id + " has a damaged run, "
+                + damage.get().run().name() + ". Restore that object from a backup, or start from another savepoint");
     }
 }
