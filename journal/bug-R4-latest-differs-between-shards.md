@@ -17,4 +17,4 @@ An import without `--id` that is run again is a new import, with new ends, unles
 `LocalClusterBugsIT.aShardThatRunsLaterStartsWhereTheImportBegan`, whose last assertion failed before the fix. In the first reproduction both shards are now refused before they write anything.
 
 ## Attacked
-By reading, `--start latest` cannot reach a shard, since shards need `--id`. Shards that are given different files of offsets are still joined, each with the offsets of its own partitions, so all must be given the same file.
+By reading, `--start latest` cannot reach a shard, since shards need `--id`. But shards that were given different files of offsets were joined, which is [Q9](bug-Q9-shards-with-different-offsets.md).

@@ -14,3 +14,6 @@ The import still trusts a job's codec to write all that it reads. Until a meter'
 
 ## Test
 `EditedMeterTest` failed before the fix. In the first reproduction, given `--same-input` and `--allow-repeats`, the edited meter and the other now have the same bills and sums.
+
+## Attacked
+By reading, `encode` now writes every field that `decode` sets, for a meter of either version, and its buffer has room for them. Nothing was found.

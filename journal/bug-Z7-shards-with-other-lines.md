@@ -15,3 +15,6 @@ A generator is not asked for the state of another shard's keys, so that cannot b
 
 ## Test
 `ImportTest.shardsThatWereGivenDifferentLinesOfTheSameKeysAreNotJoined`. Without the fix those shards were joined.
+
+## Attacked
+By reading, blank lines and the way that the input is cut into files do not change the hash. It did not cover the offsets to start at, which is [Q9](bug-Q9-shards-with-different-offsets.md).

@@ -11,6 +11,7 @@ These were read by somebody who had not changed them.
 | The planted bug `delete-old-files-at-a-restart` | The same bug with the new argument. It is still caught, and so is `never-rewrite-a-lost-run`. |
 | `UnsavedSpansTest`'s job and fleet | As strict. The earlier tests send the same records, and have the same bounds. |
 | The tests of P1, K5, K20, K32, K44, K49 and R6 that were expected to fail | Each asserts at least what it did. That of R6 now requires the refusal that it used to allow. |
+| `ExternalServicesIT` expects a deleted savepoint's tombstone where it expected no object with that id | As strict. Any other object with the id still fails it, and the store must still have something else. |
 
 These changed with Q5 and Q7, and have had no second reader yet.
 

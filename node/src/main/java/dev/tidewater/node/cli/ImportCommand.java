@@ -267,7 +267,7 @@ final class ImportCommand implements Runnable {
                 listed ? StartPositions.AtOffsets.read(Path.of(start)) : new HashMap<>();
         Map<String, TopicId> ids = new HashMap<>();
         StartPositions.AtOffsets positions =
-                new StartPositions.AtOffsets(offsets, ids, Objects.requireNonNullElse(watermark, WatermarkRule.NONE));
+                new StartPositions.AtOffsets(offsets, ids, Objects.requireNonNullElse(watermark, WatermarkRule.NONE), start.equals("earliest"));
         for (int number = 0; number < plan.partitions().size(); number++) {
             Stage<?, ?> stage = plan.job().stages().get(number);
             int count = plan.partitions().get(number);

@@ -17,6 +17,7 @@ import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.JobSchema;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,6 +119,9 @@ public final class Import {
             }
             throw e;
         }
+        if (start instanceof StartPositions.AtOffsets at && !at.earliest()) {
+            at.offsets().forEach(work::noteOffsets);
+        }
         long watermark = start instanceof StartPositions.AtOffsets offsets ? offsets.watermark() : 0;
         shards.add(
                 plan.shard(),
@@ -153,6 +157,14 @@ public final class Import {
         hash.update(bytes, offset, length);
         // Squared, or changes to a few lines could cancel out.
         givenHashes.add(hash.getValue() * hash.getValue());
+    }
+
+    /** A shard keeps only the offsets of its own partitions, so nothing else shows that it had other ones. */
+    private void noteOffsets(String topic, Map<Integer, Long> offsets) {
+        offsets.forEach((partition, offset) -> {
+            byte[] line = (topic + "," + partition + "," + offset).getBytes(StandardCharsets.UTF_8);
+            noteGiven(line, 0, line.length);
+        });
     }
 
     private boolean has(int partition) {

@@ -117,7 +117,7 @@ public final class ImportedShards {
         for (int shard = 1; shard < shards; shard++) {
             if (!givenTo(shard, shards).equals(first)) {
                 throw new ProblemException(
-                        "shards 0 and %d of %s were given different keys, lines or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input and another --id"
+                        "shards 0 and %d of %s were given different keys, lines, offsets or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input and another --id"
                                 .formatted(shard, id));
             }
         }

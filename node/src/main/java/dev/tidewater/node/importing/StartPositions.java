@@ -33,10 +33,15 @@ public interface StartPositions {
      * @param offsets by topic, then by partition
      * @param topicIds those that are known
      * @param watermark of every stage that has event time
+     * @param earliest whether they are only where the partitions began just now, on which shards need not agree
      */
-    record AtOffsets(Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark)
+    record AtOffsets(Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark, boolean earliest)
             implements StartPositions {
         private static final Pattern LINE = Pattern.compile("([^,:]+)[,:](\\d{1,9})[,:](\\d{1,18})");
+
+        public AtOffsets(Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark) {
+            this(offsets, topicIds, watermark, false);
+        }
 
         /** Reads lines of {@code topic,partition,offset}, as Kafka's tools print them, with commas or colons. */
         public static Map<String, Map<Integer, Long>> read(Path file) throws IOException {

@@ -51,6 +51,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -326,6 +327,25 @@ class ImportTest {
         assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
                 .isInstanceOf(ProblemException.class)
                 .hasMessageContaining("give every shard all the input");
+    }
+
+    @Test
+    void shardsThatWereGivenDifferentOffsetsAreNotJoined() throws IOException {
+        SavepointId id = new SavepointId("ends");
+        List<Path> files = List.of(file(
+                "state",
+                List.of("{'type':'entry','stage':'users','key':'u','state':'prices','at':'day','value':1.0}"
+                        .replace('\'', '"'))));
+        StartPositions.AtOffsets first = (StartPositions.AtOffsets) OFFSETS;
+        Map<String, Map<Integer, Long>> later = new TreeMap<>();
+        first.offsets().forEach((topic, offsets) -> later.put(topic, new TreeMap<>(offsets)));
+        later.values().forEach(offsets -> offsets.replaceAll((_, offset) -> offset + 1));
+        writeShard(id, 0, 2, new ExportFiles(files), first);
+        writeShard(id, 1, 2, new ExportFiles(files), new StartPositions.AtOffsets(later, first.topicIds(), first.watermark()));
+
+        assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("offsets");
     }
 
     @Test
