@@ -35,7 +35,8 @@ public interface StartPositions {
      * @param watermark of every stage that has event time
      * @param earliest whether they are only where the partitions began just now, on which shards need not agree
      */
-    record AtOffsets(Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark, boolean earliest)
+    record AtOffsets(
+            Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark, boolean earliest)
             implements StartPositions {
         private static final Pattern LINE = Pattern.compile("([^,:]+)[,:](\\d{1,9})[,:](\\d{1,18})");
 

@@ -51,10 +51,10 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -341,7 +341,12 @@ class ImportTest {
         first.offsets().forEach((topic, offsets) -> later.put(topic, new TreeMap<>(offsets)));
         later.values().forEach(offsets -> offsets.replaceAll((_, offset) -> offset + 1));
         writeShard(id, 0, 2, new ExportFiles(files), first);
-        writeShard(id, 1, 2, new ExportFiles(files), new StartPositions.AtOffsets(later, first.topicIds(), first.watermark()));
+        writeShard(
+                id,
+                1,
+                2,
+                new ExportFiles(files),
+                new StartPositions.AtOffsets(later, first.topicIds(), first.watermark()));
 
         assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
                 .isInstanceOf(ProblemException.class)
