@@ -272,7 +272,7 @@ class StoredStateTest extends StagedCounts {
         rescaleToOne();
         assertThat(refusals).isEmpty();
         assertThat(counts()).isEmpty();
-        assertThat(problems()).anyMatch(problem -> problem.contains("has damaged"));
+        assertThat(problems()).anyMatch(problem -> problem.contains("is damaged and no good copy is left"));
 
         savepoint.runs().forEach(run -> damage(run.name()));
         pass(60);
