@@ -54,6 +54,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -329,6 +330,30 @@ class ImportTest {
     }
 
     @Test
+    void shardsThatWereGivenDifferentOffsetsAreNotJoined() throws IOException {
+        SavepointId id = new SavepointId("ends");
+        List<Path> files = List.of(file(
+                "state",
+                List.of("{'type':'entry','stage':'users','key':'u','state':'prices','at':'day','value':1.0}"
+                        .replace('\'', '"'))));
+        StartPositions.AtOffsets first = (StartPositions.AtOffsets) OFFSETS;
+        Map<String, Map<Integer, Long>> later = new TreeMap<>();
+        first.offsets().forEach((topic, offsets) -> later.put(topic, new TreeMap<>(offsets)));
+        later.values().forEach(offsets -> offsets.replaceAll((_, offset) -> offset + 1));
+        writeShard(id, 0, 2, new ExportFiles(files), first);
+        writeShard(
+                id,
+                1,
+                2,
+                new ExportFiles(files),
+                new StartPositions.AtOffsets(later, first.topicIds(), first.watermark()));
+
+        assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("offsets");
+    }
+
+    @Test
     void anExportThatLacksItsFirstFileIsRefused() throws IOException {
         List<String> lines = export(generate("made", ImportTest::everyKind));
         Path rest = file("b", lines.subList(5000, lines.size()));
@@ -386,7 +411,8 @@ class ImportTest {
         assertThatThrownBy(() -> stored.delete(id, false)).hasMessageContaining("has no savepoint");
         assertThat(new Catalog(store).wasDeleted(id)).isFalse();
 
-        stored.delete(id, true);
+        // The id may as well be misspelt, and the savepoint that was meant be left.
+        assertThatThrownBy(() -> stored.delete(id, true)).hasMessageContaining("nothing was deleted");
         assertThat(new Catalog(store).wasDeleted(id)).isTrue();
     }
 
