@@ -26,3 +26,4 @@ On real processes, the first reproduction now has one fence, of the worker that 
 
 ## Attacked
 A cut into equal halves leaves the lead where it is, and the job goes on (`aCutIntoEqualHalvesLeavesTheLeadWhereItIs`). If the workers on the leader's side then died, the standby could wait for ever: [Y2](bug-Y2-leader-alone-with-dead-workers.md).
+A simulated fleet of 1,000 workers grew, shrank and lost workers with no healthy one fenced.

@@ -23,3 +23,4 @@ On real processes, a worker that was cut from Kafka for 104 s was given no range
 ## Attacked
 If only a sick worker is left, it is given the ranges (`aSickWorkerIsGivenTheRangesIfNoOtherIsLeft`). By reading, a worker that makes others be passed over can always be given ranges itself, in an upgrade too.
 A worker that is cut only from its input's broker is not replaced: [Y4](bug-Y4-worker-cut-from-its-input.md).
+In a simulated fleet of 100, a start, a grow, a shrink and a failover each took as long as before the fix, to a tenth of a second.

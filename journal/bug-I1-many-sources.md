@@ -15,3 +15,6 @@ Above eight sources neither exception holds. That taker can stay light until the
 ## Test
 `SequenceTest.theFirstWorkersToComeBackAfterManyFailuresTakeFromFewOthers`. Without the fix its fleets have up to 12 sources. The fleet's test and its limit are unchanged.
 Seeds 1 to 50 of its larger fleet now have at most 11 peers.
+
+## Attacked
+Four more seeds with 192 workers had at most 10 peers, and eight with 100 workers at most 9.

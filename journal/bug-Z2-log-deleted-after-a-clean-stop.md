@@ -16,3 +16,6 @@ A disk that is not proven loses that mark, so Kafka treats its broker as one tha
 
 ## Test
 `StaleDiskIT.aLogThatWasDeletedAfterACleanStopIsNotElectedWhileItCatchesUp` loses records without the fix.
+
+## Attacked
+By reading, the mark is removed and flushed before Kafka starts, on every path of an unproven disk. Nothing was run.
