@@ -15,3 +15,6 @@ It only reports, and costs nothing.
 ## Test
 `OutputOutagesTest.aJobWhoseOutputDoesNotAnswerIsUnhealthyWithinHalfAMinute` first showed the bug. It now looks after 25 s instead of 35, and for the partition's name.
 The first reproduction was run again, with real processes. The job was called unhealthy after 15 s.
+
+## Attacked
+With the report taken out, the test fails. It is stricter than before, since it looks sooner and for the cause.

@@ -18,3 +18,7 @@ While a commit is held back, the worker's other ranges wait too, as they did bef
 ## Test
 `OutputOutagesTest.aWorkerThatJoinsProcessesWhileAnOutputThatItDoesNotNeedIsOffline` first showed the bug. `aWorkerThatThenNeedsThatOutputWaitsAndCanFailOverWithoutAnOperator` covers the commit that is held back.
 The first reproduction was run again, with real processes. All four partitions gave results after the restart.
+
+## Attacked
+A commit was held back for four minutes, and its worker was drained meanwhile. Nobody was fenced, the move waited, `status` named the partition, and every result came once when that was back.
+That is now `OutputOutagesTest.aWorkerWhoseCommitIsHeldBackIsNotFencedAndCanBeDrained`. With the fix taken out, both of this page's tests fail. A savepoint during a held commit was not tried.

@@ -22,3 +22,7 @@ For up to ten seconds after the growth, or after a controller has started, resul
 `GrownOutputTest` checks the block and what `status` says, that each key is in its default partition and every result comes once after the order, and the same when the controllers die just then.
 Its check of the partitions failed before.
 The first reproduction was run again, with real processes. The job blocked, and `status` named the command.
+
+## Attacked
+A broker that was behind ended the wait, which is fixed as [H4](bug-H4-lagging-broker-hides-a-growth.md). Adoption in the middle of a rescale and a failover held, and so did a topic that was created again with the old number. Both are now in `GrownOutputTest`.
+With the wait taken out, that class fails. By reading, topics between stages are left alone, and a restore takes the number that Kafka has then. Adoption during a savepoint was not tried.

@@ -1,6 +1,6 @@
 # K23. A batch is repeated if its topic is wiped while a copy is on its way
 
-**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again. Do neither until the output's `message.timestamp.before.max.ms` has passed since then.
+**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned or has its broker restarted, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again. Do not empty or re-create an output until the output's `message.timestamp.before.max.ms` has passed since then.
 
 ## How it showed
 In the simulator, a worker's batch was held in its socket and the finisher published it. Five seconds later the topic was re-created, or purged and reassigned. When the cut healed, the record came again.
@@ -25,3 +25,9 @@ Kafka's transactions keep a producer's epoch outside the partition, and would cl
 ## Test
 `LateOutputTest.aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile` passes for a re-created topic, and failed before. For a purged and reassigned one it is expected to fail.
 `OperatedLogContract.aBatchForATopicThatHasBeenCreatedAgainIsNotWrittenOnceTheClientKnows` holds Kafka and the simulator to the rule.
+
+## Attacked
+The argument holds, but it shows a price and not that no fix exists. Waiting out the limit in every failover would close the gap. At five minutes no crash would be recovered in the promised time.
+A limit of a few seconds would make the wait bearable, but then a slow follower or a clock that is seconds off stalls the output, and so do its other producers. Neither was built.
+A higher producer epoch does not help, since it is wiped with the rest, and a stamp cannot be made to expire early without changing the results' timestamps.
+The summary above had left out that a restart makes a broker forget an emptied partition's producers too. With the topic's id taken out of the batch, the test for a re-created topic fails.

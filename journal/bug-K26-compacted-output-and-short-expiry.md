@@ -13,7 +13,10 @@ A search distrusted producer state only once it was a day old. The limit on old 
 On a compacted topic a search also distrusts state that is past the brokers' expiry, and reads the records instead. Those show the gap, so the output blocks and repeats nothing.
 The job now always knows the expiry ([O1](bug-O1-expiry-that-cannot-be-read.md)), and a controller that does not believes no such state that is over eight seconds old.
 
-That costs two or three more small requests in a search that finds state over eight seconds old. It goes by the expiry and the cleanup policy as they are now, so it does not cover the day after a short expiry was raised or compaction was turned off.
+That costs two or three more small requests in a search that finds state over eight seconds old. It goes by the expiry and the cleanup policy as they are now, so it does not cover the day after a short expiry was raised.
 
 ## Test
 `RebuiltReplicaIT` stages it. `ShortExpiryIT.aSearchDoesNotBelieveProducerStateThatIsPastTheExpiry` and `aSearchDoesNotBelieveThatStateIfTheExpiryMayNotBeRead` check the rule. All fail without the fix.
+
+## Attacked
+Turning compaction off defeated it, which is fixed as [H3](bug-H3-state-of-a-topic-that-was-compacted.md).

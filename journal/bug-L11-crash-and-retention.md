@@ -9,8 +9,8 @@ On real processes, after a stop of two days, `--resend` gave 401,193 results for
 A batch that was written, deleted and forgotten leaves the same broker as one that never arrived.
 
 ## Fix
-No orderly stop meets this any more. `down` gives the workers SIGTERM and waits, for up to 10 s, until the controller has fenced them and published their last results. A worker that gets SIGTERM and finds no controller
-takes no more records, publishes what it has, and commits once more to say so, within 1.5 s. `down` takes about three seconds longer. Since [L3](bug-L3-producer-state-older-than-a-day.md), a longer `producer.id.expiration.ms` also covers any shorter outage.
+No orderly stop meets this any more, unless Kafka is too slow to take the last results. `down` gives the workers SIGTERM and waits, for up to 10 s, until the controller has fenced them and published their last results. A worker that gets SIGTERM and finds no controller
+takes no more records, publishes what it has, and commits once more to say so, within 1.5 s. `down` takes about three seconds longer. Since [L3](bug-L3-producer-state-older-than-a-day.md), a longer `producer.id.expiration.ms` also covers any shorter outage, unless a broker restarts after retention has emptied the partition.
 
 What is left cannot be fixed, and the job blocks rather than guess. Take a commit with one result for a partition that another worker also writes, and let every node lose power just after the commit counts.
 In the first run this worker's batch was written, at offset 7, and the other's was not. In the second the other's was written there, and this one's was not. Two days later retention has emptied the partition and the broker has forgotten both producers.
@@ -20,3 +20,8 @@ Only a write to the output and the journal in one step, as by Kafka's transactio
 ## Test
 `OutputOutagesTest.aJobThatWasKilledUnderLoadGoesOnAlthoughRetentionHasEmptiedItsOutput` is expected to fail. Its control, in which the output keeps its records, passes.
 `aWorkerThatIsStoppedUnderLoadWithNoControllerLeavesNoResultInDoubt` covers SIGTERM, and `LocalClusterIT` checks that `down` asks its workers to stop.
+
+## Attacked
+The first reproduction still blocked with SIGTERM, which is fixed as [H5](bug-H5-controller-stopped-right-after-its-workers.md). Without `quit`, the test of SIGTERM with no controller fails.
+On real processes `down` ended every process, and `up` came back healthy at the same size. It took 5 s for a sound job, 12 s with frozen workers, and 32 s with a frozen broker or controller, since the 10 s do not bound a call for the status.
+The argument about a power cut holds. Counting the deleted offsets would settle many real cases, but only by assuming that nobody else writes to the output.

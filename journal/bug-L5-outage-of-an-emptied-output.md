@@ -18,3 +18,10 @@ In one run the request was lost. In the other an unclean election took the log b
 `OutputOutagesTest.anOutputThatRetentionHadEmptiedGetsThroughAnOutage` passes, with an outage that the client notices before it sends.
 `anOutputThatRetentionHadEmptiedGetsThroughAnOutageThatSwallowedARequest` has the fault that it had before, and is expected to fail.
 The first reproduction was run again, with real processes. The dead letter was published once, with no operator.
+
+## Attacked
+No way was found by reading for `NOT_SENT` to be said of a batch that left. The client never sends a batch twice, each attempt has its own record of having left, which is set for all the batches of a request just before it is sent,
+and a later `NOT_SENT` does not undo an earlier doubt. With `NOT_SENT` counted as a doubt again, the first test fails.
+
+The argument holds for the broker's answers alone, but a publisher could know more. If its unanswered requests all went to the floor's leader, and the one election since chose another broker, nothing can have been written below the floor.
+That would cover a single crash of a leader. It needs the client to say which broker a request went to, and the simulator to have leaders with identities. It is the direction, and has not been built.

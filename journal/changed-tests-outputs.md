@@ -10,3 +10,13 @@
 | `stamp-a-batch-as-it-leaves` gained two more edits | It is new with the fix, so nothing was loosened. It shows only that the three edits together are caught. |
 | In `outputs.pml`, `searchAfterALongWait` became `stampByEvidence` and `refuseOldStamps` | Stricter. Each alone must break the model, and a broker may now forget while a batch is on its way. As before, the model leaves out [K23](bug-K23-wiped-topic-and-a-late-batch.md), since a purge with a reassignment also ends a late batch there. |
 | The greeting's version in `TcpNetworkTest.hangsUpOnGarbage` and `MutualTlsTest` | As strict. The bad lane and the bad lengths follow the new version, so they still get past that check, and the old version is one more case. |
+| `aJobWhoseOutputDoesNotAnswerIsUnhealthyWithinHalfAMinute` looks after 25 s in place of 35, and for the partition's name | Stricter on both counts. |
+| `RecreatedOutputIT` gives its output a limit of 25 s on old stamps | As strict. Its checks and patience are the same, and the limit only keeps the wait of a skip within them. It no longer has the job guard a re-created topic, which `ShortExpiryIT` and the contract do for a new one. |
+| `KafkaLogIT` expects `NOT_SENT` for `UNAVAILABLE` | Stricter. It is the stronger claim, and the test still reads that nothing was written. |
+| `KafkaFailoverIT` and `LogCalls.settle` retry after `NOT_SENT` too | As strict. It is a part of what `UNAVAILABLE` was. Neither checks that such a batch is absent. |
+| `GrownOutputTest` is rewritten | As strict. The check of the partitions is the same and now must pass, and every result must still come once. That the job goes on by itself became a check of the block, its cause and the way out. |
+| `anOutputThatRetentionHadEmptiedGetsThroughAnOutage` has a milder fault | As strict together. The old fault is kept in a test that is expected to fail, and in the control. |
+| `TestCluster.close` kills the workers before `down` | As strict. `down` killed them too, and `LocalClusterIT` covers the orderly way. |
+| The planted bug `stamp-a-batch-as-it-leaves` | The same fault in code that has moved. |
+| The planted bug `skip-while-a-batch-may-arrive` also publishes by name | Weaker, since it now shows only that the two edits together are caught. `LateOutputTest` catches a short wait alone. |
+| The expected failures of K23 (a re-created topic), K24, K26, K29, O1, L3 and F9 became ordinary tests | Each asserts as much as before, or more. |

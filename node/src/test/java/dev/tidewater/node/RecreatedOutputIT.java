@@ -204,7 +204,7 @@ class RecreatedOutputIT {
     }
 
     private void createOutput() throws Exception {
-        // A skip behind a dead worker waits this out, and a fifth more.
+        // A skip behind a dead worker waits twice this long.
         Map<String, String> settings = Map.of("message.timestamp.before.max.ms", "25000");
         admin.createTopics(List.of(new NewTopic(OUTPUT, PARTITIONS, (short) BROKERS).configs(settings)))
                 .all()

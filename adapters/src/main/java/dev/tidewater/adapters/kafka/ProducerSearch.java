@@ -35,8 +35,8 @@ final class ProducerSearch {
 
     /**
      * Kafka's default expiry. A replica that is rebuilt from a compacted log can briefly remember an expired producer by a
-     * batch that was not its last. So there state is not believed once it is this old, or past a shorter expiry. A longer one
-     * may have been set only lately. Retention takes the oldest batches first, so other logs' state is exact at any age.
+     * batch that was not its last. So state that is past the expiry is never believed, since any topic may have been compacted once.
+     * On one that still is, nor is state of this age, since a longer expiry may have been set only lately.
      */
     private static final long MAX_STATE_AGE_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -86,7 +86,11 @@ final class ProducerSearch {
             return;
         }
         guards.findExpiry(leader.broker(), Answers.onOk(then, expiryMillis -> {
-            if (ageMillis < Math.min(MAX_STATE_AGE_MILLIS, expiryMillis.orElse(0L))) {
+            if (ageMillis >= expiryMillis.orElse(0L)) {
+                scan(floor, end);
+                return;
+            }
+            if (ageMillis < MAX_STATE_AGE_MILLIS) {
                 answerOnceReplicated(remembered);
                 return;
             }

@@ -88,6 +88,16 @@ class ShortExpiryIT {
     }
 
     @Test
+    void aSearchDoesNotBelieveThatStateIfCompactionHasBeenTurnedOff() {
+        kafka.setConfig(compacted.topic(), "cleanup.policy", "delete");
+        try {
+            assertThat(trace(log).remembered()).isFalse();
+        } finally {
+            kafka.setConfig(compacted.topic(), "cleanup.policy", "compact");
+        }
+    }
+
+    @Test
     void aSearchDoesNotBelieveThatStateIfTheExpiryMayNotBeRead() throws Exception {
         deny(AclOperation.DESCRIBE_CONFIGS, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
 

@@ -7,16 +7,14 @@ import java.util.OptionalLong;
 
 /**
  * Says how long a batch that was never answered may still be taken by one partition. Nothing but its stamp stops a batch that a cut
- * or a freeze holds back, so that is until the topic's limit on old stamps has passed.
+ * or a freeze holds back, so that is until the topic's limit on old stamps has passed, for a stamp that is as far ahead as {@link Stamps}
+ * allows.
  */
 final class LateBatches {
     /** A batch may leave on evidence that is about to lapse, wait in the Kafka client, and then spend ten seconds on its way. */
     private static final Duration LEAST_WAIT = Duration.ofNanos(
                     EvidenceLifetime.USUAL_NANOS + Log.MAX_PUBLISH_WAIT_NANOS)
             .plusSeconds(10);
-
-    /** One part in so many is added to the limit, for brokers whose clocks differ. */
-    private static final int MARGIN_DIVISOR = 5;
 
     private static final Duration FOR_EVER = Duration.ofDays(36_500);
 
@@ -63,7 +61,7 @@ final class LateBatches {
     /** By the limit as it was last read, which makes it endless if it never was. */
     Duration wholeWait() {
         long limitMillis = Math.min(topic.stampLimitMillis().orElse(Long.MAX_VALUE), FOR_EVER.toMillis());
-        return Duration.ofMillis(Math.max(LEAST_WAIT.toMillis(), limitMillis + limitMillis / MARGIN_DIVISOR));
+        return Duration.ofMillis(Math.max(LEAST_WAIT.toMillis(), Stamps.mostLeadMillis(limitMillis) + limitMillis));
     }
 
     private long leftNanos(OptionalLong sinceNanos, long nanos) {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
@@ -190,8 +191,8 @@ final class OutputQueue {
     private String describeWait() {
         return "resumes publishing to " + partition + " within "
                 + lateBatches.wholeWait().toSeconds()
-                + " s, when no earlier request can still arrive. There is nothing to do, but a lower"
-                + " message.timestamp.before.max.ms on the topic shortens the wait";
+                + " s, when no earlier request can still arrive. There is nothing to do. A lower"
+                + " message.timestamp.before.max.ms on the topic shortens the wait, but must then stay for that long";
     }
 
     private Optional<String> describeStall() {
@@ -285,12 +286,10 @@ final class OutputQueue {
             when failed.fault() == Result.Fault.BATCH_REFUSED -> onRefused(request, failed.detail());
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.STAMP_REFUSED -> {
-                Duration age = Duration.ofNanos(
-                        ports.loop().nanos() - request.evidence().moment().nanos());
                 stamps.onRefused(
                         request.evidence(),
                         stampMillis,
-                        age.toMillis(),
+                        Moment.now(ports.loop()),
                         topic.stampLimitMillis().orElse(0));
                 // Only new evidence justifies a new stamp, however young the old seems by this machine's clocks.
                 doubt = Optional.empty();

@@ -185,6 +185,7 @@ final class Leader implements Exchange.Handler {
                     Message.Challenge _,
                     Message.LostRuns _,
                     Message.DetachSavepoint _,
+                    Message.Quit _,
                     Message.Unfit _ -> {}
         }
     }

@@ -227,4 +227,8 @@ public sealed interface Message {
     /** Controller to worker: the operator wants the runs of the savepoint that the job started from to be rewritten now. */
     @Case(17)
     record DetachSavepoint(@Field(1) long nonce) implements Notice {}
+
+    /** Controller to a worker that is stopping: nobody is left to take its ranges, so it is to publish its last results before its fence. */
+    @Case(42)
+    record Quit(@Field(1) long nonce) implements Notice {}
 }

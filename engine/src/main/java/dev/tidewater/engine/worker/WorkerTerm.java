@@ -252,11 +252,13 @@ final class WorkerTerm implements Exchange.Handler {
             when nonce == facilities.admission().nonce() -> repairs.onLost(runs, scrub.orElse(ScrubStatus.CLEAN));
             case Message.DetachSavepoint(long nonce)
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
+            case Message.Quit(long nonce) when nonce == facilities.admission().nonce() -> quit(() -> {});
             case Message.Handover _,
                     Message.ExpectMarker _,
                     Message.Challenge _,
                     Message.LostRuns _,
                     Message.DetachSavepoint _,
+                    Message.Quit _,
                     Message.Evicted _,
                     Message.Join _,
                     Message.Heartbeat _,

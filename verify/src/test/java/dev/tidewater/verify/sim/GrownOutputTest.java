@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Ledger;
@@ -62,6 +63,45 @@ class GrownOutputTest extends StagedJob {
             cluster.controllers().forEach(Machine::kill);
             cluster.controllers().forEach(cluster::boot);
         });
+        serveEveryKey();
+
+        assertThat(misplacedIn).as("misplaced keys").isEmpty();
+    }
+
+    @Test
+    void aBrokerThatHasNotHeardOfTheGrowthDoesNotEndTheWait() {
+        operator.client().remedy(new Remedy.AdoptPartitions(topic), true, _ -> {});
+        serveEveryKey();
+        cluster.kafka().growUnevenly(topic, 2 * partitions, 600 * SECONDS);
+        await(
+                "the growth to be found",
+                () -> operator.status()
+                        .filter(job -> job.problems().toString().contains("now has " + 2 * partitions))
+                        .isPresent());
+        world.timeline().runFor(2 * SECONDS);
+        List<Partition> written = new ArrayList<>();
+        cluster.kafka().observe((partition, _, _) -> written.add(partition));
+        senders.touchEveryKey();
+        world.timeline().runFor(200 * SECONDS);
+
+        assertThat(written).noneMatch(partition -> partition.topic().equals(topic));
+    }
+
+    @Test
+    void theWaitEndsIfTheTopicIsCreatedAgainWithTheOldNumber() {
+        cluster.kafka().recreate(topic, scenario.outputPartitions());
+
+        serveEveryKey();
+    }
+
+    @Test
+    void theyCanBeAdoptedInTheMiddleOfARescaleAndAFailover() {
+        List<Integer> misplacedIn = watchForMisplacedKeys();
+        senders.touchEveryKey();
+        operator.client().command(new Command.Rescale(scenario.workers() + 2), _ -> {});
+        world.timeline().runFor(SECONDS / 20);
+        cluster.workers().getFirst().kill();
+        operator.client().remedy(new Remedy.AdoptPartitions(topic), true, _ -> {});
         serveEveryKey();
 
         assertThat(misplacedIn).as("misplaced keys").isEmpty();

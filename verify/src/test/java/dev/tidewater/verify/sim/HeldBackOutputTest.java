@@ -131,6 +131,29 @@ class HeldBackOutputTest {
     }
 
     @Test
+    void aStampThatGrewOldInASuspendedMachineDoesNotProveABrokersWrongClockRight() {
+        Log log = log(workerLoop);
+        List<Long> leadsMillis = new ArrayList<>();
+        Log misled = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, args) -> {
+                    if (method.getName().equals("publish")) {
+                        leadsMillis.add((long) args[6] - world.timeline().wallMillis());
+                        if (leadsMillis.size() == 1) {
+                            Runnable wake = workerLoop.suspend();
+                            world.timeline().runFor(30 * SECONDS);
+                            wake.run();
+                        }
+                    }
+                    return method.getName().equals("nowMillis") ? log.nowMillis() + 600_000 : method.invoke(log, args);
+                });
+        workerWhoseCommitCounted(ports(workerLoop, misled), UNFENCED).add(commit);
+        world.timeline().runFor(5 * SECONDS);
+
+        assertThat(copies).isOne();
+        assertThat(leadsMillis).hasSizeGreaterThan(1).allMatch(lead -> lead <= 0);
+    }
+
+    @Test
     void aWorkerWhoseOwnClockIsFarBehindPublishesWithTheBrokersTime() {
         workerLoop.setWallSkewMillis(-Duration.ofDays(2).toMillis());
         long startMillis = world.timeline().wallMillis();

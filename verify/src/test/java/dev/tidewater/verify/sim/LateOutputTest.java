@@ -49,6 +49,7 @@ class LateOutputTest {
     private final World world = World.create(new Dice(1));
     private final SimKafka kafka = new SimKafka(world, 0);
     private final List<String> written = new ArrayList<>();
+    private long zombieSkewMillis;
 
     @BeforeEach
     void createTopics() {
@@ -123,13 +124,53 @@ class LateOutputTest {
     }
 
     @Test
+    void aSkippedRecordDoesNotComeLateThoughTheJournalsBrokerWasMinutesAhead() {
+        skipARecordWhoseStampIsAheadBy(299_000);
+
+        assertThat(written.toString()).endsWith("successor's]");
+    }
+
+    @Test
+    void aSkippedRecordDoesNotComeLateThoughItsNodeSharedAWrongClockWithTheJournalsBroker() {
+        zombieSkewMillis = 1_200_000;
+        skipARecordWhoseStampIsAheadBy(zombieSkewMillis);
+
+        KnownBug.expectFailure(
+                "H2",
+                "successor's, term's]",
+                () -> assertThat(written.toString()).endsWith("successor's]"));
+    }
+
+    private void skipARecordWhoseStampIsAheadBy(long leadMillis) {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        zombieLoop.setWallSkewMillis(zombieSkewMillis);
+        Ports right = ports(zombieLoop);
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, method, arguments) -> method.getName().equals("nowMillis")
+                        ? right.log().nowMillis() + leadMillis
+                        : method.invoke(right.log(), arguments));
+        Ports misled = new Ports(zombieLoop, log, null, null, null, null, right.random(), _ -> {});
+        kafka.setMostStampAgeMillis(300_000);
+        log.guardOutput(OUTPUT.topic(), true, _ -> {});
+        Commit commit = commitAt(end());
+        Runnable mend = world.weather().holdBackRequests(zombieLoop.host());
+        ownPublisher(misled, Evidence.now(misled), FENCED).add(commit);
+
+        skipAndPublishTheSuccessors(commit);
+        mend.run();
+        world.timeline().runFor(5 * SECONDS);
+    }
+
+    @Test
     void aSkipWaitsOutTheTopicsLimitUnlessAnOperatorLowersIt() {
         kafka.setMostStampAgeMillis(3_600_000);
         Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
         finisher.resume(new Resumption(OUTPUT, PRODUCER, 1, end()));
         finisher.add(commitAt(end()));
         world.timeline().runFor(600 * SECONDS);
-        assertThat(finisher.problem().orElseThrow()).contains("within 4320 s", "message.timestamp.before.max.ms");
+        assertThat(finisher.problem().orElseThrow()).contains("within 7202 s", "message.timestamp.before.max.ms");
 
         kafka.setMostStampAgeMillis(300_000);
         world.timeline().runFor(10 * SECONDS);
@@ -152,7 +193,7 @@ class LateOutputTest {
         assertThat(doubt.needsNewProducerId()).isTrue();
         assertThat(finisher.problem().orElseThrow()).contains("resume-output");
         finisher.resume(new Resumption(OUTPUT, PRODUCER + 1, doubt.firstSequence(), doubt.end()));
-        world.timeline().runFor(35 * SECONDS);
+        world.timeline().runFor(50 * SECONDS);
 
         assertThat(written).containsExactly("first", "third");
     }
@@ -208,7 +249,7 @@ class LateOutputTest {
         world.timeline().runFor(100 * MILLIS);
         OutputDoubt doubt = finisher.doubts().getFirst();
         finisher.resume(new Resumption(OUTPUT, PRODUCER, doubt.firstSequence() + doubt.records(), doubt.end()));
-        world.timeline().runUntil(() -> written.contains("successor's"), 600 * SECONDS);
+        world.timeline().runUntil(() -> written.contains("successor's"), 610 * SECONDS);
         assertThat(written).containsExactly("foreign", "successor's");
     }
 

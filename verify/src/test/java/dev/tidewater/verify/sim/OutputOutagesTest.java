@@ -6,11 +6,13 @@ import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +24,7 @@ class OutputOutagesTest extends StagedCounts {
     private static final long FORGETTING_SECONDS = SimPartition.PRODUCER_EXPIRY_MILLIS / 1000 + 15;
 
     private boolean publishingHangs;
+    private boolean searchesHang;
     private boolean unguarded;
 
     @BeforeEach
@@ -74,6 +77,37 @@ class OutputOutagesTest extends StagedCounts {
     }
 
     @Test
+    void aWorkerWhoseCommitIsHeldBackIsNotFencedAndCanBeDrained() {
+        Runnable mend = cluster.kafka().takeOffline(REJECTS);
+        restart(cluster.workers());
+        pass(30);
+        send("key", "bad");
+        count(5);
+        String held =
+                operator.status().orElseThrow().workers().getFirst().info().id();
+        cluster.ensureWorkers(2);
+        pass(15);
+        Object before = terms();
+        pass(120);
+        assertThat(terms()).isEqualTo(before);
+        operator.client().command(new Command.Drain(held), _ -> {});
+        count(120);
+
+        mend.run();
+        pass(60);
+
+        assertRight(127);
+        assertThat(only(REJECTS).extent().end()).isOne();
+        assertThat(problems()).isEmpty();
+    }
+
+    private List<?> terms() {
+        return operator.status().orElseThrow().workers().stream()
+                .map(worker -> worker.term())
+                .toList();
+    }
+
+    @Test
     void theStatusNamesEveryUnguardedOutputAndAdvisesNoRescale() {
         unguarded = true;
         count(40);
@@ -88,8 +122,21 @@ class OutputOutagesTest extends StagedCounts {
     @Test
     void aWorkerThatIsStoppedUnderLoadWithNoControllerLeavesNoResultInDoubt() {
         cluster.controllers().forEach(Machine::kill);
+        stopUnderLoadAndStayDown(() -> {});
+    }
+
+    @Test
+    void theLastWorkerLeavesNoResultInDoubtThoughTheControllersAreStoppedAsItExits() {
+        searchesHang = true;
+        stopUnderLoadAndStayDown(() -> {
+            cluster.controllers().forEach(Machine::kill);
+            searchesHang = false;
+        });
+    }
+
+    private void stopUnderLoadAndStayDown(Runnable onExit) {
         Machine worker = cluster.workers().getFirst();
-        worker.terminate(Duration.ofMinutes(3), _ -> {});
+        worker.terminate(Duration.ofMinutes(3), _ -> onExit.run());
         int sent = 2;
         for (; worker.alive(); sent++) {
             send("key", "count");
@@ -183,7 +230,9 @@ class OutputOutagesTest extends StagedCounts {
                                 .accept(Result.ok(Optional.of(arguments[0] + " is unguarded")));
                         return null;
                     }
-                    if (!publishingHangs || !method.getName().equals("publish")) {
+                    boolean hangs = (publishingHangs && method.getName().equals("publish"))
+                            || (searchesHang && method.getName().equals("traceProducer"));
+                    if (!hangs) {
                         return method.invoke(ports.log(), arguments);
                     }
                     Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];

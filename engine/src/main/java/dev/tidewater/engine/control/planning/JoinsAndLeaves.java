@@ -7,11 +7,14 @@ import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Admissions;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.scaling.Gathering;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -34,6 +37,7 @@ final class JoinsAndLeaves {
     private final BiConsumer<Member, String> fence;
     private final Gathering<Term> stops;
     private final Gathering<Term> joins;
+    private final Map<Term, Long> toldToQuitNanos = new HashMap<>();
     private final long inheritedPlan;
     private boolean mayHaveInheritedAnIdleWorker = true;
 
@@ -68,8 +72,10 @@ final class JoinsAndLeaves {
         boolean moreComing = !candidates.idle(Role.SPARE, Stance.WARMING).isEmpty();
         boolean vacancies = staying.size() < room();
         boolean allJoined = joins.isComplete(vacancies ? Set.copyOf(warm) : Set.of(), moreComing, context.nanos());
+        toldToQuitNanos.keySet().retainAll(stopping);
         if (!stopping.isEmpty() && staying.isEmpty() && anyone(1).isEmpty()) {
             if (candidates.hasHeardFromAll()
+                    && haveQuit(having(stopping, Role.ACTIVE))
                     && (allStopping || candidates.active().isEmpty())) {
                 letGo(stopping, Role.ACTIVE, "it is stopping, and no worker is left to take its ranges");
                 letGo(stopping, Role.LEAVING, "it is stopping, and no worker is left to take its state");
@@ -214,6 +220,24 @@ final class JoinsAndLeaves {
                 .filter(term -> state.member(term).role() == role)
                 .sorted()
                 .toList();
+    }
+
+    /**
+     * Tells the last workers to publish what they have, and says whether they have had the time. The controllers may be stopped as
+     * soon as those have exited, and days later Kafka may be unable to tell a finisher whether a last batch was written.
+     */
+    private boolean haveQuit(List<Term> last) {
+        for (Term term : last) {
+            Member member = state.member(term);
+            if (toldToQuitNanos.putIfAbsent(term, context.nanos()) == null) {
+                context.exchange()
+                        .send(
+                                member.address(),
+                                new Message.Quit(member.admission().nonce()));
+            }
+        }
+        long graceNanos = context.settings().failureTimeout().toNanos() / 2;
+        return toldToQuitNanos.values().stream().allMatch(told -> context.nanos() - told >= graceNanos);
     }
 
     private void letGo(Set<Term> stopping, Role role, String why) {

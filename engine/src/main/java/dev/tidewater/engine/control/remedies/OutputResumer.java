@@ -136,8 +136,8 @@ final class OutputResumer {
         }
         if (blocked.stream().anyMatch(it -> remedy.skip() || it.doubt().needsNewProducerId())) {
             text.append(
-                    "Publishing goes on when no earlier request can still arrive. Behind a worker that died, that takes a"
-                            + " little longer than the topic's message.timestamp.before.max.ms, so usually six minutes. ");
+                    "Publishing goes on when no earlier request can still arrive. Behind a worker that died, that takes"
+                            + " twice the topic's message.timestamp.before.max.ms, so usually ten minutes. ");
         }
         return text.append("All state is kept.").toString();
     }

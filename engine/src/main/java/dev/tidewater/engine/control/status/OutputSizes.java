@@ -2,6 +2,7 @@ package dev.tidewater.engine.control.status;
 
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Layout;
@@ -39,13 +40,34 @@ final class OutputSizes {
 
     private void check(Layout.Topic asked) {
         context.ports().log().countPartitions(asked.name(), result -> {
-            Layout.Topic output =
-                    context.state().layout().findOutput(asked.name()).orElseThrow();
-            if (result instanceof Result.Ok<Integer>(Integer count)
-                    && !output.foundWith(count).equals(output)) {
-                context.decisions().decide(new ControlEvent.OutputChanged(output.foundWith(count)));
+            if (result instanceof Result.Ok<Integer>(Integer count)) {
+                onCounted(asked.name(), count);
             }
         });
+    }
+
+    /** Fewer than were found before are the word of a broker that is behind, unless the topic has been created again. */
+    private void onCounted(String topic, int count) {
+        if (count >= outputNamed(topic).grownTo()) {
+            log(topic, count);
+            return;
+        }
+        context.ports().log().exists(new Partition(topic, count), result -> {
+            if (result instanceof Result.Ok<Boolean>(Boolean exists) && !exists) {
+                log(topic, count);
+            }
+        });
+    }
+
+    private void log(String topic, int count) {
+        Layout.Topic output = outputNamed(topic);
+        if (!output.foundWith(count).equals(output)) {
+            context.decisions().decide(new ControlEvent.OutputChanged(output.foundWith(count)));
+        }
+    }
+
+    private Layout.Topic outputNamed(String topic) {
+        return context.state().layout().findOutput(topic).orElseThrow();
     }
 
     private static String describe(Layout.Topic output) {
