@@ -8,7 +8,7 @@ import java.util.Optional;
 record ExpiringList<T>(DueQueue<T> queue, ListWalks walks) implements ListState<T>, Expiry.Handle {
     @Override
     public void add(T value) {
-        queue.add(queue.lease().renew(null), value);
+        queue.add(queue.lease().endMillis(), value);
     }
 
     @Override

@@ -19,8 +19,8 @@ record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, Codec<V> codec, DueQueue
     @Override
     public void put(K key, V value) {
         Stamped<V> stored = cells.get(key);
-        long endMillis = lease.renew(stored);
-        cells.put(key, new Stamped<>(endMillis, stored == null ? queue.add(endMillis, key) : stored.ticket(), value));
+        Stamped<V> renewed = lease.renew(stored, value);
+        cells.put(key, stored == null ? renewed.movedTo(queue.add(renewed.endMillis(), key)) : renewed);
     }
 
     @Override
@@ -55,7 +55,7 @@ record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, Codec<V> codec, DueQueue
     public void sweep() {
         queue.sweep((ticket, key, budget) -> {
             Stamped<V> stored = cells.get(key);
-            if (stored == null || stored.ticket() != ticket) {
+            if (stored == null || !stored.isAt(ticket)) {
                 return true;
             }
             if (lease.isOver(stored)) {
@@ -65,7 +65,7 @@ record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, Codec<V> codec, DueQueue
             if (!budget.take(codec.encode(stored.present()).length)) {
                 return false;
             }
-            cells.put(key, new Stamped<>(stored.endMillis(), queue.add(stored.endMillis(), key), stored.value()));
+            cells.put(key, stored.movedTo(queue.add(stored.endMillis(), key)));
             return true;
         });
     }

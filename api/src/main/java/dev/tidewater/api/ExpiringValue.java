@@ -13,11 +13,11 @@ record ExpiringValue<T>(ValueState<Stamped<T>> cell, Lease lease) implements Val
     @Override
     public void set(T value) {
         Stamped<T> stored = cell.get();
-        long endMillis = lease.renew(stored == null || stored.value() == null ? null : stored);
+        Stamped<T> renewed = lease.renew(stored == null || stored.value() == null ? null : stored, value);
         if (stored == null) {
-            lease.sweepAt(endMillis);
+            lease.sweepAt(renewed.endMillis());
         }
-        cell.set(new Stamped<>(endMillis, value));
+        cell.set(renewed);
     }
 
     @Override

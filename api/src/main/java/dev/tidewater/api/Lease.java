@@ -18,16 +18,34 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis) {
                 : context.timers().nowMillis();
     }
 
-    /** When something that is written now expires. In event time the write may be out of order, and must not shorten a life. */
-    long renew(@Nullable Stamped<?> earlier) {
+    /** When something new that is written now expires. */
+    long endMillis() {
+        return endAfter(
+                context == null || ttl.domain() == Timer.Domain.EVENT_TIME
+                        ? nowMillis()
+                        : context.timers().latestNowMillis());
+    }
+
+    /** Stamps a value that is written now. In event time the write may be out of order, so its life counts from the latest. */
+    <T> Stamped<T> renew(@Nullable Stamped<T> earlier, T value) {
+        Stamped<T> fresh = new Stamped<>(endMillis(), earlier == null ? 0 : earlier.ticket(), value);
+        if (ttl.domain() == Timer.Domain.PROCESSING_TIME) {
+            return fresh;
+        }
+        long end = fresh.endMillis();
+        if (earlier != null && earlier.startMillis().isPresent()) {
+            end = Math.max(end, endAfter(earlier.startMillis().getAsLong()));
+        } else if (earlier != null && earlier.endMillis() > end) {
+            // Nothing says whether that end is from a later write or from a longer lifetime.
+            return new Stamped<>(earlier.endMillis(), earlier.ticket(), value);
+        }
+        return new Stamped<>(end, fresh.ticket(), value)
+                .countedWith(ttl.lifetime().toMillis());
+    }
+
+    private long endAfter(long startMillis) {
         long lifetime = ttl.lifetime().toMillis();
-        long start = context == null || ttl.domain() == Timer.Domain.EVENT_TIME
-                ? nowMillis()
-                : context.timers().latestNowMillis();
-        long end = Math.min(start, Long.MAX_VALUE - lifetime) + lifetime;
-        return earlier == null || ttl.domain() == Timer.Domain.PROCESSING_TIME
-                ? end
-                : Math.max(end, earlier.endMillis());
+        return Math.min(startMillis, Long.MAX_VALUE - lifetime) + lifetime;
     }
 
     long after(long millis) {

@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something stored with the time at which it expires. Only tools that read {@link StoredState} see one; a job never does.
  *
- * @param ticket for a map's entry, its place in the queue of entries to look at
+ * @param ticket for a map's entry, its place in the queue of entries to look at. In event time it also has the lifetime that the
+ *     end was counted with, unless an earlier release or an import wrote it
  * @param value null for a value that was cleared while its timer is still set
  */
 public record Stamped<T>(
@@ -19,8 +21,42 @@ public record Stamped<T>(
     private static final String LAYOUT = "stamped/1 of ";
     private static final long CLEARED = -1;
 
+    /** Below this bit are 45 for the longest lifetime, and then the last bits of the place. */
+    private static final long HAS_LIFETIME = 1L << 62;
+
+    /** Two places that end alike only have an entry looked at twice. */
+    private static final int PLACE_BITS = 17;
+
+    private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+
     Stamped(long endMillis, @Nullable T value) {
         this(endMillis, 0, value);
+    }
+
+    Stamped<T> countedWith(long lifetimeMillis) {
+        return new Stamped<>(endMillis, HAS_LIFETIME | (lifetimeMillis << PLACE_BITS) | (ticket & PLACE_MASK), value);
+    }
+
+    /** The latest time at which it was written, if that is known. */
+    OptionalLong startMillis() {
+        return hasLifetime() ? OptionalLong.of(endMillis - lifetimeMillis()) : OptionalLong.empty();
+    }
+
+    boolean isAt(long place) {
+        return hasLifetime() ? ((ticket ^ place) & PLACE_MASK) == 0 : ticket == place;
+    }
+
+    Stamped<T> movedTo(long place) {
+        Stamped<T> moved = new Stamped<>(endMillis, place, value);
+        return hasLifetime() ? moved.countedWith(lifetimeMillis()) : moved;
+    }
+
+    private boolean hasLifetime() {
+        return ticket >= HAS_LIFETIME;
+    }
+
+    private long lifetimeMillis() {
+        return (ticket - HAS_LIFETIME) >> PLACE_BITS;
     }
 
     T present() {

@@ -1,6 +1,8 @@
 package dev.tidewater.api;
 
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * For tools, not for jobs: lays out a state that has a {@link Ttl} as a job would have, with its stamps, its queue and its timer.
@@ -28,6 +30,14 @@ public record StoredExpiry(StateSpec declared, Timer.Domain domain) {
     /** Whether the cells of this name are its values, entries or elements. */
     public boolean isStoredAs(String name) {
         return name.equals(declared.name() + (declared instanceof ListSpec<?> ? Expiry.QUEUE : Expiry.STAMPED));
+    }
+
+    /** The names under which a stage stores what expires by the time of day. */
+    public static Set<String> storedByTimeOfDay(Stage<?, ?> stage) {
+        return of(stage).values().stream()
+                .filter(expiry -> expiry.domain() == Timer.Domain.PROCESSING_TIME)
+                .flatMap(expiry -> stage.states().stream().map(StateSpec::name).filter(expiry::isStoredAs))
+                .collect(Collectors.toSet());
     }
 
     /** Takes a stored cell apart, leaving its value encoded. */

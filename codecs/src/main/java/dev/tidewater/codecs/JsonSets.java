@@ -9,10 +9,14 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.ser.impl.StringCollectionSerializer;
+import com.fasterxml.jackson.databind.ser.std.CollectionSerializer;
+import com.fasterxml.jackson.databind.ser.std.EnumSetSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,11 +43,13 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     }
 
     private final ObjectMapper mapper;
+    private final JsonSerializer<?> original;
     private final JsonSerializer<Object> plain;
 
     @SuppressWarnings("unchecked") // It is Jackson's serializer for a collection, and is given nothing else.
-    private JsonSets(ObjectMapper mapper, JsonSerializer<?> plain) {
+    private JsonSets(ObjectMapper mapper, JsonSerializer<?> original, JsonSerializer<?> plain) {
         this.mapper = mapper;
+        this.original = original;
         this.plain = (JsonSerializer<Object>) plain;
     }
 
@@ -59,7 +65,17 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
                             CollectionType type,
                             BeanDescription bean,
                             JsonSerializer<?> plain) {
-                        return type.isTypeOrSubTypeOf(Set.class) ? new JsonSets(mapper, plain) : plain;
+                        if (plain instanceof EnumSetSerializer) {
+                            // It takes no other kind of set, and a field that is declared as a Set may hold either.
+                            JsonSerializer<?> forAny =
+                                    new CollectionSerializer(type.getContentType(), false, null, null);
+                            return new JsonSets(mapper, plain, forAny);
+                        }
+                        boolean isJacksons =
+                                plain instanceof CollectionSerializer || plain instanceof StringCollectionSerializer;
+                        return isJacksons && type.isTypeOrSubTypeOf(Set.class)
+                                ? new JsonSets(mapper, plain, plain)
+                                : plain;
                     }
                 }));
     }
@@ -75,8 +91,15 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     @Override
     public JsonSerializer<?> createContextual(SerializerProvider provider, @Nullable BeanProperty property)
             throws JsonMappingException {
-        JsonSerializer<?> placed = provider.handleSecondaryContextualization(plain, property);
-        return property == null || holdsUnordered(property.getType()) ? new JsonSets(mapper, placed) : placed;
+        return property == null || (holdsUnordered(property.getType()) && !isReadInOrder(property))
+                ? new JsonSets(mapper, original, provider.handleSecondaryContextualization(plain, property))
+                : provider.handleSecondaryContextualization(original, property);
+    }
+
+    /** The job then relies on the order, as it would with a field of that type. */
+    private static boolean isReadInOrder(BeanProperty property) {
+        JsonDeserialize reading = property.getAnnotation(JsonDeserialize.class);
+        return reading != null && LinkedHashSet.class.isAssignableFrom(reading.as());
     }
 
     @Override

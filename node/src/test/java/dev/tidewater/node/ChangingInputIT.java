@@ -21,6 +21,8 @@ import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -28,6 +30,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -324,7 +327,25 @@ class ChangingInputIT {
             var sent =
                     producer.send(new ProducerRecord<>("strict", 0, millis, "k".getBytes(UTF_8), "1".getBytes(UTF_8)));
             assertThatThrownBy(sent::get).hasCauseInstanceOf(InvalidTimestampException.class);
+
+            limitStamps("strict", 3_600_000);
+            timed.awaitStatus(ChangingInputIT::asksForALimit);
+            limitStamps("strict", 120_000);
+            timed.awaitStatus(status -> !asksForALimit(status));
         }
+    }
+
+    private static boolean asksForALimit(Status status) {
+        return status.problems().toString().contains("message.timestamp.after.max.ms=120000");
+    }
+
+    private static void limitStamps(String topic, long millis) throws Exception {
+        ConfigEntry limit = new ConfigEntry("message.timestamp.after.max.ms", Long.toString(millis));
+        admin.incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                        List.of(new AlterConfigOp(limit, AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
     }
 
     private static String[] with(List<String> options, String... first) {

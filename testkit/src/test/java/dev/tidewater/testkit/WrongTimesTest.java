@@ -8,6 +8,7 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One record that is bad, or whose time cannot be right, must not harm the others. */
 class WrongTimesTest {
@@ -125,6 +127,23 @@ class WrongTimesTest {
         assertThat(job.takeRejects("bad")).hasSize(1);
         int late = job.takeRejects("late").size();
         assertThat(late).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordOfTodayOnWhichTheFunctionOrACodecFailsMakesNoEventOfABackfillLate(boolean inCodec) {
+        JobHarness job = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .eventTime(BY_FIELD.lateTo("late"))
+                .deadLetters("bad")
+                .onFailure(inCodec ? OnFailure.HOLD : OnFailure.DEAD_LETTER)
+                .writing(COUNTS)
+                .process((key, millis, context) ->
+                        context.emit(COUNTS, millis < NOW ? key : "😀".substring(0, inCodec ? 1 : 3), 1L)));
+
+        in(job).send("eve", NOW).send("ann", NOW - DAY);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 1L));
     }
 
     @ParameterizedTest

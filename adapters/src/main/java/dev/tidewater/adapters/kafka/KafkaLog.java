@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public long roughnessMillis() {
+        return clock.roughnessMillis();
+    }
+
+    @Override
     public boolean isTimeInDoubt() {
         return clock.isInDoubt();
     }
@@ -170,6 +176,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
         io.submit(() -> guards.guard(topic, mayChange, io.onLoop(then)));
+    }
+
+    @Override
+    public void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
+        io.submit(() -> guards.checkFutureStamps(topic, mostAhead, io.onLoop(then)));
     }
 
     @Override

@@ -124,6 +124,19 @@ final class OutputGuards {
                                                 + MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG + " of " + topic))));
     }
 
+    void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
+        describe(
+                brokers.any(),
+                ConfigResource.Type.TOPIC,
+                topic,
+                StampLimits.SETTINGS,
+                result -> then.accept(result.map(found -> {
+                    Map<String, String> settings = new HashMap<>();
+                    found.configs().forEach(each -> settings.put(each.name(), each.value()));
+                    return settings.isEmpty() ? Optional.empty() : StampLimits.objection(topic, settings, mostAhead);
+                })));
+    }
+
     /** A topic whose settings cannot be read may be. */
     void mayBeCompacted(Endpoint broker, String topic, Consumer<Result<Boolean>> then) {
         findSetting(

@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.config.TopicConfig;
@@ -12,6 +13,9 @@ import org.apache.kafka.common.record.TimestampType;
  */
 final class StampLimits {
     private static final String LIMIT = TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG;
+
+    /** All that {@link #objection} goes by. */
+    static final List<String> SETTINGS = List.of(LIMIT, TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
 
     private StampLimits() {}
 

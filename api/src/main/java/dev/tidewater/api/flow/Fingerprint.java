@@ -32,8 +32,19 @@ final class Fingerprint {
 
     static int of(@Nullable Object value) {
         Fingerprint print = new Fingerprint();
-        print.add(value, 0);
+        try {
+            print.add(value, 0);
+        } catch (RuntimeException | StackOverflowError e) {
+            // A job need not have classes that can be hashed or walked. What came before that part still counts.
+            print.mix(1);
+        }
         return print.hash;
+    }
+
+    /** A value whose hash differs each time shows nothing. */
+    static boolean hasChanged(@Nullable Object value, int before) {
+        int now = of(value);
+        return now != before && now == of(value);
     }
 
     private void add(@Nullable Object value, int depth) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class TableWaits {
     private static final Logger LOG = LoggerFactory.getLogger(TableWaits.class);
 
+    /** A partition can lose its tail before any range has seen that, and its old end is then never reached. */
+    private static final long RECHECK_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final class Progress {
         boolean begun;
 
@@ -45,6 +49,7 @@ final class TableWaits {
         /** After another reset, those ends may never be reached. */
         List<InputState.Reset> resets = List.of();
 
+        long askedNanos;
         int questions;
         boolean allAnswered;
     }
@@ -87,10 +92,12 @@ final class TableWaits {
             progress.ends.clear();
         }
         if (progress.ends.size() < inputOf(awaited).partitions()) {
-            findEnds(awaited, progress);
+            findEnds(awaited, progress, partition -> !progress.ends.containsKey(partition));
         } else if (state.savingUnderWay().isEmpty()
                 && tenuresOf(awaited).allMatch(tenure -> hasReached(tenure, progress))) {
             awaitOutputs(awaited, progress);
+        } else if (context.nanos() - progress.askedNanos > RECHECK_NANOS) {
+            findEnds(awaited, progress, _ -> true);
         }
     }
 
@@ -102,18 +109,16 @@ final class TableWaits {
                         .anyMatch(range -> range.lag() > 0);
     }
 
-    private void findEnds(int stage, Progress progress) {
-        List<Integer> unknown = state.layout()
-                .partitionsOf(stage)
-                .boxed()
-                .filter(partition -> !progress.ends.containsKey(partition))
-                .toList();
-        progress.questions = unknown.size();
-        for (int partition : unknown) {
+    private void findEnds(int stage, Progress progress, IntPredicate which) {
+        List<Integer> asked =
+                state.layout().partitionsOf(stage).filter(which).boxed().toList();
+        progress.questions = asked.size();
+        progress.askedNanos = context.nanos();
+        for (int partition : asked) {
             context.ports().log().extent(state.layout().source(partition), result -> {
                 progress.questions--;
                 if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
-                    progress.ends.put(partition, extent.end());
+                    progress.ends.merge(partition, extent.end(), Math::min);
                 }
             });
         }

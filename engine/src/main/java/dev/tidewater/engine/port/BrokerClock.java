@@ -50,6 +50,12 @@ public final class BrokerClock {
         return last == null ? now.wallMillis() : ownIfNear(now, last.earliestAt(now));
     }
 
+    /** How much later than {@link #earliestMillis} the brokers' time may be, since their last answer took that long. */
+    public long roughnessMillis() {
+        Sighting last = sighting;
+        return last == null ? 0 : last.until().leastMillisSince(last.from());
+    }
+
     /** A stamp may be as old as its round trip was long, so a slow one is better only than none, one in doubt, or one that it shows to be ahead. */
     public void onStamp(long stampMillis, Moment sent) {
         Moment now = moment();

@@ -145,6 +145,11 @@ public final class Lifetime {
         }
 
         @Override
+        public long roughnessMillis() {
+            return outer.log().roughnessMillis();
+        }
+
+        @Override
         public boolean isTimeInDoubt() {
             return outer.log().isTimeInDoubt();
         }
@@ -208,6 +213,11 @@ public final class Lifetime {
         @Override
         public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
             outer.log().guardOutput(topic, mayChange, whileAlive(then));
+        }
+
+        @Override
+        public void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
+            outer.log().checkFutureStamps(topic, mostAhead, whileAlive(then));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.port;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -54,6 +55,11 @@ public interface Log {
      * acknowledged.
      */
     boolean isTimeInDoubt();
+
+    /** How much later than {@link #nowMillis} the brokers' time may be, since they were slow to tell it. */
+    default long roughnessMillis() {
+        return 0;
+    }
 
     /** Says which client quota is delaying this process's calls, or did a few seconds ago, and how to raise it. */
     default Optional<String> throttling() {
@@ -135,6 +141,11 @@ public interface Log {
      * @param mayChange whether it may change the topic's settings, or only check them
      */
     default void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
+    /** Says what an operator must do if an input takes records that are stamped further ahead than this, and its settings can be read. */
+    default void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
         then.accept(Result.ok(Optional.empty()));
     }
 

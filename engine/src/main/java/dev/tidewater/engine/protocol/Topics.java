@@ -1,9 +1,15 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.TopicUse;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** A job's own topics. Whoever starts the job creates them. None is compacted, and only those between stages expire. */
@@ -46,6 +52,21 @@ public record Topics(String job) {
         return Stream.concat(definition.stages().stream().map(this::inputOf), outputsOf(definition).stream())
                 .distinct()
                 .toList();
+    }
+
+    /** How far ahead each input's timestamps may be, if they can move a watermark and the job does not allow any. */
+    public static Map<String, Duration> timedInputsOf(Job job) {
+        Map<String, Duration> timed = new TreeMap<>();
+        for (Stage<?, ?> stage : job.stages()) {
+            EventTime<?> time = stage.eventTime();
+            if (time != null && !time.allowsFutureTimes()) {
+                timed.merge(
+                        stage.input(),
+                        time.recordsAheadAtMost(),
+                        BinaryOperator.minBy(Comparator.<Duration>naturalOrder()));
+            }
+        }
+        return timed;
     }
 
     public TopicUse useOf(String topic) {

@@ -108,10 +108,21 @@ public final class Compatibility {
         return ofWiring(reader, writer).or(() -> ofKeyFormats(reader, writer));
     }
 
+    /** A codec that has only begun to sort can be told not to, which keeps the state. */
+    private static String keyAdvice(String format, String stored, String otherwise) {
+        if (format.equals(stored + "/sorted-sets")) {
+            return "; add withUnsortedSets() to their codec";
+        }
+        return format.equals(stored + "/sorted-maps") ? "; add withUnsortedMaps() to their codec" : otherwise;
+    }
+
     private static Optional<String> ofKeyFormats(StageSchema reader, StageSchema writer) {
         if (!JobSchema.areAlike(reader.keyFormat(), writer.keyFormat())) {
-            return Optional.of("has keys of format '%s', but those in the state are '%s'"
-                    .formatted(reader.keyFormat(), writer.keyFormat()));
+            return Optional.of("has keys of format '%s', but those in the state are '%s'%s"
+                    .formatted(
+                            reader.keyFormat(),
+                            writer.keyFormat(),
+                            keyAdvice(reader.keyFormat(), writer.keyFormat(), "")));
         }
         if (!haveTheSameKeys(reader.keyFields(), writer.keyFields())) {
             return Optional.of(
@@ -151,8 +162,12 @@ public final class Compatibility {
         }
         // A key in another format would be another key, so here it is not enough to be able to read the old.
         if (!JobSchema.areAlike(read.keyFormat(), written.keyFormat())) {
-            return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'; use a new name"
-                    .formatted(state, read.keyFormat(), written.keyFormat()));
+            return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'%s"
+                    .formatted(
+                            state,
+                            read.keyFormat(),
+                            written.keyFormat(),
+                            keyAdvice(read.keyFormat(), written.keyFormat(), "; use a new name")));
         }
         if (!haveTheSameKeys(read.keyFields(), written.keyFields())) {
             return Optional.of("gives %s keys with the fields %s, but the stored ones have %s; use a new name"

@@ -2,13 +2,14 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
@@ -35,20 +36,27 @@ final class DryCall implements Context {
         this.timestampMillis = timestampMillis;
     }
 
-    /** Whether the function calls the record bad before it turns to any state, timer or service. */
-    static <K, V> boolean rejects(KeyedFunction<K, V> function, K key, V value, long timestampMillis) {
+    /** Whether the function sends the record to the dead letters before it turns to any state, timer or service. */
+    static <K, V> boolean rejects(Stage<K, V> stage, K key, V value, long timestampMillis) {
         DryCall call = new DryCall(timestampMillis);
         try {
-            function.process(key, value, call);
+            stage.function().process(key, value, call);
             return false;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
-            return e instanceof BadRecordException && !call.stopped;
+            return !call.stopped
+                    && (e instanceof BadRecordException
+                            || (stage.onFailure() == OnFailure.DEAD_LETTER
+                                    && !JobFailure.isOfTheJvm(JobFailure.of(e))));
         }
     }
 
     @Override
-    public <K, V> void emit(Output<K, V> output, K key, V value) {}
+    public <K, V> void emit(Output<K, V> output, K key, V value) {
+        // A codec may refuse either.
+        var _ = output.keyCodec().encode(key);
+        var _ = output.valueCodec().encode(value);
+    }
 
     @Override
     public long timestampMillis() {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Loop;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -17,13 +18,19 @@ public final class JobClock implements TimeOfDay {
     private final Loop loop;
     private final LongSupplier brokersMillis;
     private final BooleanSupplier knowsBrokersTime;
+    private final LongSupplier roughnessMillis;
     private boolean haveAgreed;
     private long agreedMillis;
     private long agreedNanos;
     private long doubtMillis;
 
-    /** @param knowsBrokersTime until then, the brokers' time is only this machine's */
-    public JobClock(Loop loop, LongSupplier brokersMillis, BooleanSupplier knowsBrokersTime) {
+    /**
+     * @param knowsBrokersTime until then, the brokers' time is only this machine's
+     * @param roughnessMillis how much later the brokers' time may really be
+     */
+    public JobClock(
+            Loop loop, LongSupplier brokersMillis, BooleanSupplier knowsBrokersTime, LongSupplier roughnessMillis) {
+        this.roughnessMillis = roughnessMillis;
         this.loop = loop;
         this.brokersMillis = brokersMillis;
         this.knowsBrokersTime = knowsBrokersTime;
@@ -42,6 +49,25 @@ public final class JobClock implements TimeOfDay {
     @Override
     public long doubtMillis() {
         return doubtMillis;
+    }
+
+    @Override
+    public Optional<String> objectionToExpiry() {
+        tick();
+        if (doubtMillis == 0) {
+            return Optional.empty();
+        }
+        boolean ownIsLater = loop.wallMillis() > brokersMillis.getAsLong();
+        // Brokers that are slow to answer seem to be behind.
+        long provenMillis = doubtMillis - (ownIsLater ? roughnessMillis.getAsLong() : 0);
+        if (provenMillis < BrokerClock.TOLERANCE_MILLIS) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "state expires by the time of day, but this worker's clock has been "
+                        + TimeUnit.MILLISECONDS.toSeconds(doubtMillis + 500) + " s "
+                        + (ownIsLater ? "ahead of" : "behind")
+                        + " the brokers' since it joined. Set the clock that is wrong, or stop this worker, and the job goes on by itself");
     }
 
     /** Compares the clocks even while no call asks for the time. */

@@ -77,7 +77,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
             V value = length < 0
                     ? null
                     : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
-            return DryCall.rejects(stage.function(), key, value, millis) ? WatermarkRule.NONE : millis;
+            return DryCall.rejects(stage, key, value, millis) ? WatermarkRule.NONE : millis;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return WatermarkRule.NONE;

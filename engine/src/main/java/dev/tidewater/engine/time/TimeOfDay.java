@@ -1,5 +1,7 @@
 package dev.tidewater.engine.time;
 
+import java.util.Optional;
+
 /** Processing time, as a job's calls see it. */
 public interface TimeOfDay {
     /** Timers fire and state expires by this. Where the time is in doubt, it is the earliest that it can be. */
@@ -13,5 +15,10 @@ public interface TimeOfDay {
     /** How far the latest time was beyond the earliest at the last reading of either. */
     default long doubtMillis() {
         return 0;
+    }
+
+    /** Why nobody can say when state expires, if that is so. Either guess could give a wrong answer. */
+    default Optional<String> objectionToExpiry() {
+        return Optional.empty();
     }
 }

@@ -133,6 +133,11 @@ final class Reads {
                 decline(reading, "this node's code is too old to decode that state; ask a newer one");
                 return;
             }
+            Optional<String> objection = call.objectionToUsing(cells.state());
+            if (objection.isPresent()) {
+                decline(reading, objection.get());
+                return;
+            }
             CellRange.read(
                             key,
                             cells.from(),

@@ -137,7 +137,8 @@ final class WorkerTerm implements Exchange.Handler {
                 committer::roundNanos,
                 committer::earliestMillis,
                 this::wake);
-        JobClock clock = new JobClock(ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0);
+        JobClock clock = new JobClock(
+                ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0, ports.log()::roughnessMillis);
         Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,

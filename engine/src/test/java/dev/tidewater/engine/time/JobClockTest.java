@@ -14,6 +14,7 @@ class JobClockTest {
     private long elapsedMillis;
     private long ownSkew;
     private long brokersSkew;
+    private long roughnessMillis;
     private boolean knowsBrokersTime = true;
     private final JobClock clock = new JobClock(
             new Loop() {
@@ -31,7 +32,17 @@ class JobClockTest {
                 public void schedule(long delayNanos, Runnable action) {}
             },
             () -> START + elapsedMillis + (knowsBrokersTime ? brokersSkew : ownSkew),
-            () -> knowsBrokersTime);
+            () -> knowsBrokersTime,
+            () -> roughnessMillis);
+
+    @ParameterizedTest
+    @CsvSource({"-5000, 0, true", "-5000, 5000, false", "-60000, 5000, true", "5000, 5000, true", "-500, 0, false"})
+    void slowBrokersAreNotTakenForAClockThatIsWrong(long seemingSkew, long roughness, boolean objects) {
+        brokersSkew = seemingSkew;
+        roughnessMillis = roughness;
+
+        assertThat(clock.objectionToExpiry().isPresent()).isEqualTo(objects);
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 0", "-1, 0", "0, 1", "0, -1"})

@@ -169,7 +169,9 @@ public final class Node {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
-        Services.checkStamps(config, origin().isPresent(), api::waitsFor);
+        boolean hasPast = origin().isPresent()
+                || config.loaded().choice().inheritance().recoveredJob().isPresent();
+        Services.checkStamps(config, hasPast, api::waitsFor);
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs(),

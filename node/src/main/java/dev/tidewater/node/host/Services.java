@@ -5,9 +5,7 @@ import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.KafkaTopics;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
-import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
-import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
@@ -18,17 +16,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -120,15 +115,15 @@ public final class Services {
     }
 
     /** A new job must not begin on an input that takes timestamps from the future. One that has a past is better off running. */
-    static void checkStamps(NodeConfig config, boolean fromSavepoint, Consumer<Optional<String>> waitsFor) {
-        Map<String, Duration> timed = timedInputsOf(config.job());
+    static void checkStamps(NodeConfig config, boolean hasPast, Consumer<Optional<String>> waitsFor) {
+        Map<String, Duration> timed = Topics.timedInputsOf(config.job());
         if (timed.isEmpty()) {
             return;
         }
         await(waitsFor, () -> {
             try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {
                 List<String> objections = kafka.checkStamps(timed);
-                if (!objections.isEmpty() && !fromSavepoint && kafka.isNew(new Topics(config.jobName()))) {
+                if (!objections.isEmpty() && !hasPast && kafka.isNew(new Topics(config.jobName()))) {
                     throw new ProblemException("The job cannot start: " + String.join("; ", objections));
                 }
                 objections.forEach(objection -> LOG.warn("The job goes on, but {}", objection));
@@ -137,21 +132,6 @@ public final class Services {
                 return Optional.of(String.valueOf(e.getMessage()));
             }
         });
-    }
-
-    /** How far ahead each input's timestamps may be, if they can move a watermark and the job does not allow any. */
-    private static Map<String, Duration> timedInputsOf(Job job) {
-        Map<String, Duration> timed = new TreeMap<>();
-        for (Stage<?, ?> stage : job.stages()) {
-            EventTime<?> time = stage.eventTime();
-            if (time != null && !time.allowsFutureTimes()) {
-                timed.merge(
-                        stage.input(),
-                        time.recordsAheadAtMost(),
-                        BinaryOperator.minBy(Comparator.<Duration>naturalOrder()));
-            }
-        }
-        return timed;
     }
 
     static String kafkaClusterId(NodeConfig config, Consumer<Optional<String>> waitsFor) {
@@ -181,7 +161,7 @@ public final class Services {
                         new Topics(jobName),
                         new Topics(jobName).usedBy(job),
                         new Topics(jobName).outputsOf(job),
-                        timedInputsOf(job),
+                        Topics.timedInputsOf(job),
                         partitions.get(),
                         replicas);
             } else {

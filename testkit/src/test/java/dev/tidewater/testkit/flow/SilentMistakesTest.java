@@ -4,6 +4,7 @@ import static dev.tidewater.testkit.flow.Rig.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
@@ -17,12 +18,13 @@ import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.codecs.JsonCodec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.testkit.Disruption;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.JobHarness;
 import java.nio.charset.StandardCharsets;
+import java.time.DayOfWeek;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sound jobs that could get a wrong result with no error. */
 class SilentMistakesTest {
@@ -41,6 +46,33 @@ class SilentMistakesTest {
 
     @SuppressWarnings("NonApiType") // The declared type is what is tested.
     record Nested(List<Set<Tags>> all, LinkedHashSet<String> recent, SortedSet<String> down) {}
+
+    record Days(Set<DayOfWeek> any, EnumSet<DayOfWeek> exact, Map<String, Set<DayOfWeek>> byName) {}
+
+    record Visits(@JsonDeserialize(as = LinkedHashSet.class) Set<String> pages) {}
+
+    /** Nothing needed its hash until it reached two branches. */
+    static final class OddlyHashed {
+        final String how;
+
+        OddlyHashed(String how) {
+            this.how = how;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof OddlyHashed odd && odd.how.equals(how);
+        }
+
+        @Override
+        public int hashCode() {
+            return switch (how) {
+                case "throws" -> throw new UnsupportedOperationException();
+                case "has a cycle" -> List.of(this).hashCode();
+                default -> System.identityHashCode(how.toCharArray());
+            };
+        }
+    }
 
     record Price(double euros) {}
 
@@ -118,6 +150,22 @@ class SilentMistakesTest {
     }
 
     @Test
+    void codeThatWouldNotFindUnsortedKeysIsRefusedAndToldWhatToAdd() {
+        AtomicReference<Codec<Tags>> codec =
+                new AtomicReference<>(JsonCodec.of(Tags.class).withUnsortedSets());
+        JobHarness job = JobHarness.start(
+                () -> plain("in")
+                        .keeping(new MapSpec<>("tags", codec.get(), Codecs.LONG))
+                        .process((_, _, _) -> {}),
+                Disruption.MOVE);
+        Input<String, String> in = job.input("in", Codecs.STRING, Codecs.STRING).send("ann", "");
+
+        codec.set(JsonCodec.of(Tags.class));
+
+        assertThatThrownBy(() -> in.send("ann", "").send("ann", "")).hasMessageContaining("add withUnsortedSets()");
+    }
+
+    @Test
     void setsAreSortedAtAnyDepthUnlessTheirTypeHasAnOrder() {
         LinkedHashSet<String> backwards = new LinkedHashSet<>(List.of("b", "a"));
         Set<Tags> tags = new LinkedHashSet<>(List.of(new Tags(Set.of("c")), new Tags(backwards)));
@@ -127,6 +175,39 @@ class SilentMistakesTest {
 
         assertThat(new String(json, StandardCharsets.UTF_8).replace('"', '\''))
                 .isEqualTo("{'all':[[{'names':['a','b']},{'names':['c']}]],'recent':['b','a'],'down':['b','a']}");
+    }
+
+    @Test
+    void anEnumSetIsWrittenAsAnyOtherSetIs() {
+        Codec<Days> codec = JsonCodec.of(Days.class);
+        EnumSet<DayOfWeek> days = EnumSet.of(DayOfWeek.MONDAY, DayOfWeek.FRIDAY);
+        Set<DayOfWeek> same = Set.copyOf(days);
+
+        byte[] json = codec.encode(new Days(days, days, Map.of("a", days)));
+
+        assertThat(json).isEqualTo(codec.encode(new Days(same, days, Map.of("a", same))));
+        assertThat(new String(json, StandardCharsets.UTF_8)).contains("\"exact\":[\"MONDAY\",\"FRIDAY\"]");
+    }
+
+    @Test
+    void aSetThatIsReadBackInOrderKeepsThatOrder() {
+        Codec<Visits> codec = JsonCodec.of(Visits.class);
+
+        byte[] json = codec.encode(new Visits(new LinkedHashSet<>(List.of("b", "c", "a"))));
+
+        assertThat(codec.decode(json, 0, json.length).pages()).containsExactly("b", "c", "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"throws", "has a cycle", "hashes a copy"})
+    void aRecordWithNoUsableHashReachesEveryBranch(String how) {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Flow<String, OddlyHashed> records = pipeline.from(plain("left")).map(OddlyHashed::new);
+            records.map(_ -> "one").to(OUT);
+            records.map(_ -> "two").to(OUT);
+        });
+
+        assertThat(rig.send("left", "k", how, 0).results()).containsExactly("k one", "k two");
     }
 
     @Test
@@ -198,14 +279,45 @@ class SilentMistakesTest {
     void aShortenedTimeToLiveInEventTimeHoldsForWhatIsWrittenAgain() {
         String seen = seenTwoDaysAfterTheLifetimeBecameAnHour(Timer.Domain.EVENT_TIME);
 
-        KnownBug.expectFailure("A17", "new new", () -> assertThat(seen).isEqualTo("nothing nothing"));
+        assertThat(seen).isEqualTo("nothing nothing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "30, 10, 29, new new",
+        "30, 10, 30, nothing nothing",
+        "10, 30, 49, new new",
+        "10, 30, 50, nothing nothing"
+    })
+    void aChangedTimeToLiveInEventTimeCountsFromTheLatestWrite(int before, int after, int readAt, String seen) {
+        AtomicReference<Duration> lifetime = new AtomicReference<>(Duration.ofSeconds(before));
+        JobHarness job = renewing(Timer.Domain.EVENT_TIME, lifetime, Duration.ofMinutes(1));
+        Input<String, String> in = job.input("in", Codecs.STRING, Codecs.STRING);
+        in.send("ann", "old", 20_000);
+        lifetime.set(Duration.ofSeconds(after));
+        in.send("bob", "has the job upgraded", 20_000);
+
+        in.send("ann", "new", 15_000).send("ann", "newer", 1_000L * readAt);
+
+        assertThat(job.take(OUT).getLast().getValue()).isEqualTo(seen);
     }
 
     private static String seenTwoDaysAfterTheLifetimeBecameAnHour(Timer.Domain domain) {
         AtomicReference<Duration> lifetime = new AtomicReference<>(Duration.ofDays(30));
-        JobHarness job = JobHarness.start(
+        JobHarness job = renewing(domain, lifetime, Duration.ZERO);
+        Input<String, String> in = job.input("in", Codecs.STRING, Codecs.STRING);
+        in.send("ann", "old");
+        lifetime.set(Duration.ofHours(1));
+        in.send("ann", "new");
+        job.advance(Duration.ofDays(2));
+        in.send("ann", "newer");
+        return job.take(OUT).stream().map(Map.Entry::getValue).toList().getLast();
+    }
+
+    private static JobHarness renewing(Timer.Domain domain, AtomicReference<Duration> lifetime, Duration lateness) {
+        return JobHarness.start(
                 () -> plain("in")
-                        .eventTime(EventTime.ofRecords(Duration.ZERO))
+                        .eventTime(EventTime.ofRecords(lateness))
                         .expiring(VALUE, new Ttl(domain, lifetime.get()))
                         .expiring(MAP, new Ttl(domain, lifetime.get()))
                         .writing(OUT)
@@ -216,13 +328,6 @@ class SilentMistakesTest {
                             context.state(MAP).put("entry", text);
                         }),
                 Disruption.MOVE);
-        Input<String, String> in = job.input("in", Codecs.STRING, Codecs.STRING);
-        in.send("ann", "old");
-        lifetime.set(Duration.ofHours(1));
-        in.send("ann", "new");
-        job.advance(Duration.ofDays(2));
-        in.send("ann", "newer");
-        return job.take(OUT).stream().map(Map.Entry::getValue).toList().getLast();
     }
 
     private static Stage.Builder<String, String> plain(String topic) {

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -7,7 +8,10 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Request;
@@ -16,8 +20,10 @@ import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -28,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TableLoadTest extends StagedCounts {
     private static final String ROWS = "rows";
     private static final int KEYS = 3_000;
+
+    private boolean withholdRows = true;
 
     TableLoadTest() {
         super(joining());
@@ -90,24 +98,62 @@ class TableLoadTest extends StagedCounts {
         startOneWorker();
         operator.client().save("", _ -> {});
         pass(20);
-        List<Result<Response.Saves>> answers = new ArrayList<>();
-        operator.client().saves(new Request.DescribeSaves(), answers::add);
-        pass(1);
-        SaveStatus saved = ((Result.Ok<Response.Saves>) answers.getFirst())
-                .value()
-                .latest()
-                .getFirst();
+        SaveStatus saved = latestSavepoint();
 
         cluster.machines().forEach(Machine::losePower);
         fillBothTopics();
-        cluster.kafka().empty(Cluster.TOPICS.control());
-        cluster.kafka().empty(Cluster.TOPICS.journal());
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
-        cluster.startFrom(new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
-                .allowingRepeats());
-        cluster.machines().forEach(cluster::boot);
+        restartFrom(saved);
+
+        assertThat(counts()).hasSize(KEYS).containsOnly(1L);
+    }
+
+    @Test
+    void aTableThatIsWrittenToWithoutPauseAndEndsInAMarkerIsLoaded() {
+        fillBothTopics();
+        only(ROWS).compactByKey();
+        writeRowsFor(3_000);
+
+        startOneWorker();
+
+        assertThat(counts()).hasSize(KEYS).containsOnly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSavepointCanBeTakenWhileTheStreamWaits(boolean stop) {
+        fillBothTopics();
+        cluster.controllers().forEach(cluster::boot);
+        cluster.ensureWorkers(2);
+        operator.watch();
         pass(15);
-        rescaleToOne();
+        Runnable mend = cluster.kafka().takeOffline(ROWS);
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        pass(10);
+
+        operator.client().save("", stop, _ -> {});
+        mend.run();
+        pass(60);
+        SaveStatus saved = latestSavepoint();
+        if (stop) {
+            restartFrom(saved);
+        }
+
+        assertThat(counts()).hasSize(KEYS).containsOnly(1L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void anEndThatTheTableHasSinceLostIsNotWaitedFor() {
+        fillBothTopics();
+        long kept = only(ROWS).extent().end();
+        writeRow(0);
+        cluster.tap((_, ports) -> withholdingRows(ports));
+        startOneWorker();
+        assertThat(counts()).isEmpty();
+
+        only(ROWS).truncate(kept);
+        withholdRows = false;
+        pass(60);
 
         assertThat(counts()).hasSize(KEYS).containsOnly(1L);
     }
@@ -119,6 +165,65 @@ class TableLoadTest extends StagedCounts {
         startOneWorker();
 
         assertThat(counts()).containsExactly(0L);
+    }
+
+    private SaveStatus latestSavepoint() {
+        List<Result<Response.Saves>> answers = new ArrayList<>();
+        operator.client().saves(new Request.DescribeSaves(), answers::add);
+        pass(1);
+        return ((Result.Ok<Response.Saves>) answers.getFirst()).value().latest().getFirst();
+    }
+
+    private void restartFrom(SaveStatus saved) {
+        cluster.machines().forEach(Machine::losePower);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        cluster.startFrom(new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
+                .allowingRepeats());
+        cluster.machines().forEach(cluster::boot);
+        pass(15);
+        rescaleToOne();
+    }
+
+    /** Reads of the table fail, while questions about its end are answered. */
+    @SuppressWarnings("unchecked") // The last argument of a read is its callback.
+    private Ports withholdingRows(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (withholdRows
+                            && method.getName().startsWith("read")
+                            && arguments[0] instanceof Partition partition
+                            && partition.topic().equals(ROWS)) {
+                        var then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                        ports.loop()
+                                .schedule(
+                                        SECONDS, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "not now")));
+                        return null;
+                    }
+                    return method.invoke(ports.log(), arguments);
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+
+    private void writeRowsFor(int hundredthsOfASecond) {
+        writeRow(1);
+        if (hundredthsOfASecond > 0) {
+            world.timeline().after(SECONDS / 100, () -> writeRowsFor(hundredthsOfASecond - 1));
+        }
+    }
+
+    private void writeRow(int gap) {
+        Entry row = new Entry(Codecs.STRING.encode("k0"), Codecs.STRING.encode("row of k0"), List.of());
+        only(ROWS).produce(List.of(row), world.timeline().wallMillis(), gap);
     }
 
     private void fillBothTopics() {

@@ -21,6 +21,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -60,6 +61,7 @@ class TimeUnderFaultsTest {
     private Cluster cluster;
     private Operator operator;
     private long brokersSkewMillis;
+    private long roughnessMillis;
 
     @ParameterizedTest
     @ValueSource(longs = {2 * HOUR, -2 * HOUR})
@@ -257,7 +259,11 @@ class TimeUnderFaultsTest {
         runSeconds(20);
         send("bob", now());
         runSeconds(2);
+        assertThat(published).containsExactly("out ann");
+        assertThat(problems()).anyMatch(problem -> problem.contains("Set the clock that is wrong"));
 
+        setWorkersClocks(0);
+        runSeconds(5);
         assertThat(published).containsExactly("out ann", "out bob");
     }
 
@@ -485,7 +491,54 @@ class TimeUnderFaultsTest {
         send("ann", now());
         runSeconds(5);
 
-        KnownBug.expectFailure("K3", "out seen", () -> assertThat(published).doesNotContain("out seen"));
+        assertThat(published).doesNotContain("out seen");
+        assertThat(problems()).anyMatch(problem -> problem.contains("3600 s ahead of the brokers'"));
+
+        setWorkersClocks(0);
+        runSeconds(15);
+        assertThat(problems()).isEmpty();
+        assertThat(published).as("both were taken once the clock was set").containsExactly("out new", "out seen");
+        send("ann", now());
+        runSeconds(2);
+        assertThat(published).endsWith("out new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR, -HOUR})
+    void noReadShowsWhatHasExpiredOnAWorkerWhoseClockWasAlwaysWrong(long skewMillis) {
+        start(
+                () -> source().expiring(SEEN, Ttl.inProcessingTime(Duration.ofSeconds(10)))
+                        .answering((_, state) -> state.state(SEEN).orElse(false) ? new byte[1] : null)
+                        .onFailure(OnFailure.DEAD_LETTER)
+                        .process((_, _, context) -> context.state(SEEN).set(true)),
+                0);
+        send("ann", now());
+        runSeconds(1);
+        cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        send("bob", now());
+        runSeconds(30);
+
+        assertThat(read("ann")).isInstanceOf(Result.Failed.class);
+        assertThat(published).as("dead letters").isEmpty();
+
+        setWorkersClocks(0);
+        assertThat(((Result.Ok<ReadAnswer>) read("ann")).value().view()).isEmpty();
+    }
+
+    @Test
+    void brokersThatAreSlowFromAWorkersStartBlockNoStateThatExpires() {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        roughnessMillis = 5_000;
+        brokersSkewMillis = -roughnessMillis;
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+
+        send("ann", now());
+        runSeconds(20);
+
+        assertThat(published).containsExactly("out ann");
     }
 
     private static Job firesAfter(long millis) {
@@ -540,9 +593,11 @@ class TimeUnderFaultsTest {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(),
                 new Class<?>[] {Log.class},
-                (_, method, arguments) -> method.getName().equals("nowMillis")
-                        ? ports.log().nowMillis() + brokersSkewMillis
-                        : method.invoke(ports.log(), arguments));
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "nowMillis" -> ports.log().nowMillis() + brokersSkewMillis;
+                    case "roughnessMillis" -> (long) method.invoke(ports.log()) + roughnessMillis;
+                    default -> method.invoke(ports.log(), arguments);
+                });
         return new Ports(
                 ports.loop(),
                 log,
@@ -552,6 +607,13 @@ class TimeUnderFaultsTest {
                 ports.store(),
                 ports.random(),
                 ports.witness());
+    }
+
+    private Result<ReadAnswer> read(String key) {
+        List<Result<ReadAnswer>> answers = new ArrayList<>();
+        operator.client().read(Codecs.STRING.encode(key), false, answers::add);
+        runSeconds(40);
+        return answers.getFirst();
     }
 
     private List<String> problems() {

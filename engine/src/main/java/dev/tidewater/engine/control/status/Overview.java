@@ -26,6 +26,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Vitals;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,6 +94,7 @@ public final class Overview {
         trends.start();
         outputSizes.start();
         topicSettings.start(context.topics().usedBy(context.job()));
+        Topics.timedInputsOf(context.job()).forEach(topicSettings::watchStamps);
     }
 
     /** Sees an event before it is applied. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps checking the settings of the job's own topics, since somebody may change them, or the brokers' defaults, after the
- * nodes have started. The user's topics are the user's choice, so they get one warning from each leader.
+ * nodes have started. The user's topics are the user's choice, so they get one warning from each leader. The
+ * exception is an input with event time that takes records from the future, since that gives wrong results with no other sign.
  */
 final class SettingsWatch {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsWatch.class);
@@ -24,6 +26,7 @@ final class SettingsWatch {
     private final Ports ports;
     private final Topics topics;
     private final Map<String, String> problems = new TreeMap<>();
+    private final Map<String, String> laxInputs = new TreeMap<>();
 
     SettingsWatch(Ports ports, Topics topics) {
         this.ports = ports;
@@ -37,7 +40,8 @@ final class SettingsWatch {
     }
 
     Collection<String> problems() {
-        return problems.values();
+        return Stream.concat(problems.values().stream(), laxInputs.values().stream())
+                .toList();
     }
 
     private void check(String topic) {
@@ -51,6 +55,15 @@ final class SettingsWatch {
             if (use != TopicUse.EXTERNAL || unanswered) {
                 ports.loop().schedule(INTERVAL, () -> check(topic));
             }
+        });
+    }
+
+    void watchStamps(String input, Duration mostAhead) {
+        ports.log().checkFutureStamps(input, mostAhead, result -> {
+            if (result instanceof Result.Ok<Optional<String>>(Optional<String> objection)) {
+                objection.ifPresentOrElse(text -> laxInputs.put(input, text), () -> laxInputs.remove(input));
+            }
+            ports.loop().schedule(INTERVAL, () -> watchStamps(input, mostAhead));
         });
     }
 

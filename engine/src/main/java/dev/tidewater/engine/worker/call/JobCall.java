@@ -17,6 +17,7 @@ import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateAt;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.ValueSpec;
@@ -43,6 +44,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -64,6 +66,8 @@ public final class JobCall<K, V> implements Context {
     /** An event whose time is wrong would find its key's state expired. */
     private final boolean rejectsDoubtfulTimes;
 
+    private final Set<String> expiringByTimeOfDay;
+    private final TimeOfDay clock;
     private final StateAccess access;
     private final Parking parking;
     private final Supplier<Outcome> code = this::attempt;
@@ -103,6 +107,8 @@ public final class JobCall<K, V> implements Context {
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
+        this.clock = clock;
+        this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
         this.access = new StateAccess(shared, this::await, parking::requireItsThread, this::check);
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey);
@@ -125,6 +131,11 @@ public final class JobCall<K, V> implements Context {
     /** Whether its records are where their keys say. If not, it has no state. */
     public boolean isKeyed() {
         return stage.partitioner() != Partitioner.NONE;
+    }
+
+    /** Why the state that is stored under this name can be neither read nor written while the clocks are as they are. */
+    public Optional<String> objectionToUsing(String state) {
+        return expiringByTimeOfDay.contains(state) ? clock.objectionToExpiry() : Optional.empty();
     }
 
     /** As the job numbers them. */
@@ -332,6 +343,10 @@ public final class JobCall<K, V> implements Context {
 
     private void check(StateSpec spec) {
         Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
+        if (obstacle.isEmpty() && (timer == null || !StoredExpiry.isSweep(timer))) {
+            // A sweep deletes only what both clocks call expired.
+            obstacle = objectionToUsing(spec.name());
+        }
         if (obstacle.isPresent()) {
             refusal = new IllegalStateException(obstacle.get());
             throw refusal;

@@ -62,6 +62,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public long roughnessMillis() {
+        return clock.roughnessMillis();
+    }
+
+    @Override
     public boolean isTimeInDoubt() {
         return clock.isInDoubt();
     }
