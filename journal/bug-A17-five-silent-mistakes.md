@@ -1,6 +1,6 @@
 # A17. Five smaller ways to a wrong result with no error
 
-**Open.** Rank 2, wrong answer. After an upgrade shortens a time to live in event time, a key that is written again keeps its old end until a later write passes it. Give the state a new name to shorten its life at once.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 All five were shown in the test kit, or with a codec alone.
@@ -13,7 +13,6 @@ All five were shown in the test kit, or with a codec alone.
 5. A write kept the later of the old end and the new, so that an event which is out of order shortens no life.
 
 ## Fix
-These are fixed:
 - **1.** After a `map` the values have no codec, so nothing can copy them. `Branches` takes a `Fingerprint` of the value instead, and the call fails before a branch gets a value that another has changed. Like any failure, that blocks the range
   until the job is mended, or makes a dead letter if the stage says so. It costs a walk over the value for each branch. It does not see a change beyond a value's first 4,096 parts, or one that a class's own `hashCode` ignores,
   and it takes a field that caches something for a change, unless that is `transient` or its class has a `hashCode`.
@@ -23,11 +22,18 @@ These are fixed:
 - **4.** A number that is too large for its type is a bad record. That costs a wrapper around the parser. So is a quoted `"NaN"` or `"Infinity"` in an input, which the engine now reads with `Codec.decodeInput`.
   State may still hold those values, since a sound job's minimum can begin at infinity. A mapper with `ALLOW_NON_NUMERIC_NUMBERS` takes them in inputs too.
 - **5, in processing time.** A write sets the end anew. What has expired may still be deleted only at its old end.
-
-This is not:
-- **5, in event time.** A cell holds its end, but not the time of its write. An end from a longer lifetime looks just like one from a later event. The watermark bounds the time of earlier writes only in a first stage,
-  and not after its partitions have changed, so a limit by the watermark could end a life too soon, which is worse. The direction is a cell that also has its lifetime, under a new format.
+- **5, in event time.** An end from a longer lifetime looked just like one from a later event. A cell now also has the lifetime that its end was counted with, so a write can count from the later of the two times of writing.
+  That shares the eight bytes of a map entry's place in its queue, which keeps 17 bits, so sizes and format names are as before. An earlier build reads such a cell, but its sweep leaves an expired entry of a map undeleted.
+  A cell that an earlier release or an import wrote has no lifetime. It keeps its end until a write passes that, since nothing says when it was written.
 
 ## Test
-`SilentMistakesTest.aShortenedTimeToLiveInEventTimeHoldsForWhatIsWrittenAgain` is expected to fail. Its `noBranchGetsARecordThatAnotherHasChanged`, `aKeyWithHalfASurrogatePairIsNotCountedWithAnother`, `equalSetsAreOneKeyInJson`,
+`SilentMistakesTest.aShortenedTimeToLiveInEventTimeHoldsForWhatIsWrittenAgain`, `aChangedTimeToLiveInEventTimeCountsFromTheLatestWrite`, `noBranchGetsARecordThatAnotherHasChanged`, `aKeyWithHalfASurrogatePairIsNotCountedWithAnother`, `equalSetsAreOneKeyInJson`,
 `aQuotedNanInAnInputIsABadRecord` and `aShortenedTimeToLiveHoldsForWhatIsWrittenAgain`, and `FittingNumbersTest`, fail without the fixes.
+
+## Attacked
+The fixes of 1 and 3 broke sound jobs: see [J1](bug-J1-sorted-sets-broke-sound-types.md) and [J2](bug-J2-fingerprint-needs-a-hash.md).
+Encoding and printing a decoded Avro record, Protobuf message or Jackson tree changed no fingerprint. A class of the job's own that fills a cache in a plain field is still taken for changed, and the error now says to make that field `transient`.
+In a stage with `OnFailure.DEAD_LETTER`, that error makes dead letters as any other does.
+
+Code that sorts the sets of a map's stored keys is refused. But the refusal said to use a new name, which would have given up the state. It now names `withUnsortedSets()`
+(`codeThatWouldNotFindUnsortedKeysIsRefusedAndToldWhatToAdd`). Sets in values and outputs are sorted with no refusal.

@@ -19,3 +19,7 @@ It does not cover a sender that waits behind a stalled partition of another topi
 
 ## Test
 `TimeUnderFaultsTest.aRecordThatWaitsForItsFollowersIsNotLate`, in the simulator, fails without the fix. `SlowFollowerIT.noPartitionOfATopicIsIdleWhileARecordWaitsForIt` asks real brokers. The trial `cut-broker` has not been run again.
+
+## Attacked
+`SlowFollowerIT` passes on Kafka 3.9 too. In the code of Kafka 3.9.2 and 4.4.0 the question needs only Describe on the topic, which the Read of `deploy/kafka/acls.txt` implies.
+It has not been run under those rules, nor with a follower that is down for good.

@@ -24,7 +24,8 @@ Both must match, so another record that takes the offset after a reset is not he
 
 **In a backlog, only the broker could have told.** It alone sees when a record arrives. So an input with event time that Tidewater creates gets `message.timestamp.after.max.ms=120000`, and a new job refuses to start
 on one that has neither such a limit nor `LogAppendTime` (`StampLimits`). The sender of such a record then gets an error, and nothing was acknowledged. That costs a new job on an existing topic one change of its settings.
-A job that exists, or that starts from a savepoint, goes on, and its controller's log warns. So does one that may not read the topic's settings, with no warning.
+A job that exists, or that starts from a savepoint, goes on, and `status` reports a problem until the topic has the limit. The leader looks every ten seconds, so it also sees a topic that is changed or created again.
+The job does not set the limit itself, since that would make other people's senders fail. One that may not read the topic's settings goes on with no warning.
 
 A clock before the year 2000 is taken for a test's, and judges nothing. The test kit's starts at 0.
 
@@ -46,6 +47,10 @@ Events up to an hour ahead were sent among crashes, moves and clocks that were u
 The wait before a record with a wrong Kafka timestamp did not outlast its owner at first. After a move or a restart, once that time was under two minutes away, the record was believed, although `status` had named it.
 Checkpoints now keep it. `aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome`, `theWaitBeforeARecordFromTheFutureOutlastsMovesUntilItIsSkippedOrAllowed` and
 `theWaitBeforeARecordFromTheFutureGoesOnInAJobFromASavepoint` fail without that.
+
+A job that was running heard nothing when its input lost the limit, and a restored one had only a line in a log. The end of `ChangingInputIT.aNewJobsInputTakesNoRecordThatIsStampedInTheFuture` now checks `status`.
+A job that was recovered with `--recover-job` had an empty control log, so by reading it passed for a new one and was refused. It now counts as a job with a past; no test has that case.
+The metering job and the starter have no event time, and the shop job and NEXMark allow future times, so the refusal meets none of them.
 
 ## Why a reader cannot mend a backlog
 Take two runs of a job that allows two seconds of lateness. In both, no worker runs from 12:00 to 12:05.

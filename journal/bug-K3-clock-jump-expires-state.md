@@ -1,6 +1,6 @@
 # K3. A worker's clock that jumped deleted state and fired timers
 
-**Open.** Rank 1, wrong answer. No timer fires early and no state expires early, but while a worker's clock has differed from the brokers' ever since it joined, state outlives its time to live by that difference. Set a machine's clock before you start its worker.
+**Fixed.** Rank 1, wrong answer.
 
 ## How it showed
 A job dropped orders that it had seen in the last hour. Its worker's clock was two hours ahead for five seconds, and all 200 orders then went through a second time.
@@ -13,9 +13,12 @@ Processing time was the worker's time of day and nothing else.
 `JobClock` compares that with the brokers' time, which each commit tells. The brokers' time alone would let one broker expire the state of many workers. The lower of the two would let a clock that is
 behind write state that expires too soon. So when the two part, the monotonic clock says which has jumped, and the time is the median of the three.
 
-If they have differed ever since the worker joined, nothing says which is right. Timers then fire and state expires by the earlier, and a time to live counts from the later.
+If they have differed ever since the worker joined, nothing says which is right. Timers then fire by the earlier. A time to live has no safe guess, since state must neither end too soon nor outlive its time.
+So a call that turns to state which expires in processing time blocks its range, and a read of such state is declined. `status` says how far apart the clocks are, and all goes on when they agree or the range moves.
+Only the sweeps go on, and delete what both clocks call expired. Brokers that were slow to answer seem to be behind by up to their round trip, so that much is not held against a worker.
 
-It costs three more readings of a clock where there was one. In that last case, timers are late and state lives longer, by the clock's error.
+It costs three more readings of a clock where there was one. In that last case, timers are late by the clock's error, and it costs availability: a job with such state stops on a worker that starts
+a second or more from the brokers' time, whichever of them is wrong. While every commit of a new worker takes over a second, state can still outlive its time by that long.
 
 A timer that a job counts from `nowMillis()` in that case would be due too soon once a clock that was behind is set. So its cell keeps a `TimerHold`: the later clock's time at the call,
 and the time that the timer is meant for by that clock. It does not fire while the later clock is between the two. If the later clock was ahead and is set back, it leaves that interval, so a clock that
@@ -38,6 +41,6 @@ A timer that was set on a clock that had always been behind did fire early at fi
 `aTimerThatWouldBeInDoubtForHoursIsNotSetUntilTheClockIs` fail without the hold.
 Commit `2a59a93` first tried to let the leading controller's clock decide. It is not part of this build: if that controller shares a machine with the journal's broker, one clock that is ahead outvotes the worker and expires state, which is worse.
 
-State that outlives its time is a wrong answer too (PR36). On real processes, 660 reads saw such state on a worker that had started ten minutes ahead. `stateThatIsWrittenWhileAClockHasAlwaysBeenAheadExpiresInTime` shows it, and is expected to fail.
-Nothing has been tried for that yet. Neither clock can be shown right, so the direction is to block calls and refuse reads that use a time to live until the clocks agree, as is done for long timers. That would stop a job that now runs,
-and slow brokers must not cause it, although their time is then known only roughly.
+State that outlives its time is a wrong answer too (PR36). At first a time to live counted from the later clock and ended by the earlier, and on real processes 660 reads saw such state on a worker that had started ten minutes ahead.
+Such a worker now uses none of it. `stateThatIsWrittenWhileAClockHasAlwaysBeenAheadExpiresInTime` and `noReadShowsWhatHasExpiredOnAWorkerWhoseClockWasAlwaysWrong` fail without that.
+`brokersThatAreSlowFromAWorkersStartBlockNoStateThatExpires` shows that slow brokers block nothing.

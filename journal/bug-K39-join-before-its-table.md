@@ -24,3 +24,9 @@ A stream's stage that has timers does not wait for its first input before the ta
 ## Test
 `SilentMistakesTest.aJoinSeesTheRowsThatItsTableHadBeforeTheJobBegan` fails without the fix. `TableLoadTest`, in the simulator, has a table that takes two stages to make, with an outage of each topic on the way,
 a move and a restart of every node.
+
+## Attacked
+These held, in `TableLoadTest`: a savepoint and a stop at a savepoint while the stream waited, a new job from that stop, and a compacted table that was written to without pause, with a gap after every row.
+
+One did not. If the table's partition lost its tail after the leader had noted its end and before any range had read it, the stream waited until the topic grew back or the leader changed.
+The leader now asks again every ten seconds, and keeps the lower end. `anEndThatTheTableHasSinceLostIsNotWaitedFor` fails without that.

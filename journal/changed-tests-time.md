@@ -10,3 +10,13 @@
 
 Together the first three left the new default with little under faults. The black-box check in `promises/` uses it, and so does the simulator's `HANGS`, whose events all have one time.
 `TimeUnderFaultsTest.amongCrashesMovesAndWrongClocksNoSoundEventIsLateOrHeld` was added to close that gap.
+
+## Later changes
+
+| change | verdict |
+| --- | --- |
+| `eachBranchGetsTheRecordAsItWas` became `noBranchGetsARecordThatAnotherHasChanged` | As strict about wrong results: it requires the failure, its cause, and no output at all. It no longer asks for the right result, which would need a copy. |
+| The test kit's `Cluster.settle` goes on while a range waits for a table | As strict. It is bounded, and still throws on any problem in `status`. |
+| The planted bug `go-idle-on-a-deposed-leaders-word` | As strict, by reading. It replaces the new call with the same unconfirmed estimate. |
+| The tests of A17, K3, K39, R2 and R3 that were expected to fail | Each asserts what its wrapped assertion did. |
+| `aNewOwnerWhoseClockIsWrongExpiresNoStateAndFiresNoTimer` now sets the clock before it expects its last result | Changed with [K3](bug-K3-clock-jump-expires-state.md), since that result writes state that expires. It also checks the block, its cause and the way out. Nobody else has read this change yet. |

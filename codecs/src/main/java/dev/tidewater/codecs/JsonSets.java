@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +42,11 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
             this.value = value;
             this.json = json;
         }
+    }
+
+    /** The elements of one value's sets. Without it, each set within a set would double the work. */
+    private static final class Written {
+        final IdentityHashMap<@Nullable Object, byte[]> json = new IdentityHashMap<>();
     }
 
     private final ObjectMapper mapper;
@@ -109,13 +116,13 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
 
     @Override
     public void serialize(Object set, JsonGenerator out, SerializerProvider provider) throws IOException {
-        plain.serialize(sorted(set), out, provider);
+        plain.serialize(sorted(set, provider), out, provider);
     }
 
     @Override
     public void serializeWithType(Object set, JsonGenerator out, SerializerProvider provider, TypeSerializer types)
             throws IOException {
-        plain.serializeWithType(sorted(set), out, provider, types);
+        plain.serializeWithType(new LinkedHashSet<>(sorted(set, provider)), out, provider, types);
     }
 
     private static boolean holdsUnordered(JavaType type) {
@@ -124,13 +131,21 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
                 || (type.isArrayType() && holdsUnordered(type.getContentType()));
     }
 
-    private Set<@Nullable Object> sorted(Object set) throws IOException {
+    private List<@Nullable Object> sorted(Object set, SerializerProvider provider) throws IOException {
+        Written written = provider.getAttribute(Written.class) instanceof Written earlier ? earlier : new Written();
+        provider.setAttribute(Written.class, written);
+        ObjectWriter writer = mapper.writer().withAttribute(Written.class, written);
         List<Element> elements = new ArrayList<>();
         for (Object value : (Collection<?>) set) {
-            elements.add(new Element(value, mapper.writeValueAsBytes(value)));
+            byte[] json = written.json.get(value);
+            if (json == null) {
+                json = writer.writeValueAsBytes(value);
+                written.json.put(value, json);
+            }
+            elements.add(new Element(value, json));
         }
         elements.sort(Comparator.comparing(element -> element.json, Arrays::compareUnsigned));
-        Set<@Nullable Object> sorted = new LinkedHashSet<>();
+        List<@Nullable Object> sorted = new ArrayList<>();
         elements.forEach(element -> sorted.add(element.value));
         return sorted;
     }

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,14 @@ class SilentMistakesTest {
                 case "has a cycle" -> List.of(this).hashCode();
                 default -> System.identityHashCode(how.toCharArray());
             };
+        }
+    }
+
+    record Tree(Set<Tree> below, AtomicLong writes) {
+        @Override
+        public AtomicLong writes() {
+            writes.incrementAndGet();
+            return writes;
         }
     }
 
@@ -187,6 +196,19 @@ class SilentMistakesTest {
 
         assertThat(json).isEqualTo(codec.encode(new Days(same, days, Map.of("a", same))));
         assertThat(new String(json, StandardCharsets.UTF_8)).contains("\"exact\":[\"MONDAY\",\"FRIDAY\"]");
+    }
+
+    @Test
+    void setsWithinSetsDoNotDoubleTheWorkAtEachLevel() {
+        AtomicLong writes = new AtomicLong();
+        Tree tree = new Tree(Set.of(), writes);
+        for (int depth = 0; depth < 16; depth++) {
+            tree = new Tree(Set.of(tree), writes);
+        }
+
+        assertThat(JsonCodec.of(Tree.class).encode(tree)).isNotEmpty();
+
+        assertThat(writes.get()).isBetween(17L, 17L * 17);
     }
 
     @Test
