@@ -22,4 +22,4 @@ It does not cover a sender that waits behind a stalled partition of another topi
 
 ## Attacked
 `SlowFollowerIT` passes on Kafka 3.9 too. In the code of Kafka 3.9.2 and 4.4.0 the question needs only Describe on the topic, which the Read of `deploy/kafka/acls.txt` implies.
-It has not been run under those rules, nor with a follower that is down for good.
+It has not been run under those rules. With one of three real brokers killed for good, and a partition that was written to all along, its neighbour's end was confirmed again after 5 s, and stayed so.

@@ -44,3 +44,4 @@ Commit `2a59a93` first tried to let the leading controller's clock decide. It is
 State that outlives its time is a wrong answer too (PR36). At first a time to live counted from the later clock and ended by the earlier, and on real processes 660 reads saw such state on a worker that had started ten minutes ahead.
 Such a worker now uses none of it. `stateThatIsWrittenWhileAClockHasAlwaysBeenAheadExpiresInTime` and `noReadShowsWhatHasExpiredOnAWorkerWhoseClockWasAlwaysWrong` fail without that.
 `brokersThatAreSlowFromAWorkersStartBlockNoStateThatExpires` shows that slow brokers block nothing.
+The trial `wrong-clock-at-start` now passes on real processes, with 2,862 reads of state that had to have expired.

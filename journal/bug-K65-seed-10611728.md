@@ -3,7 +3,7 @@
 **Open.** Rank 3, broken promise. A range that writes far more than its worker's cache can hold catches up slowly, so that the simulator's seed 10611728, with 2 KB of cache, misses its minute. Leave `cache-bytes` at its default.
 
 ## How it showed
-At `6bfbb9f`, `./tidewater simulate --seed 10611728` ends with "P5: waiting for the job to catch up: a range is not at rest", with a lag of 565. An earlier build needed 58.8 s of the 60. No answer was wrong.
+At `6bfbb9f`, `./tidewater simulate --seed 10611728` ends with "P5: waiting for the job to catch up: a range is not at rest", with a lag of 565. An earlier build needed 58.8 s of the 60. A later one still misses it, with a lag of 30, while its range waits for memory and keeps committing. No answer was wrong.
 The same minute can hide a stall of 30 s in other seeds, since the simulator does not bound the wait of a single result.
 
 ## Cause

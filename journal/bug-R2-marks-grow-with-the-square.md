@@ -19,3 +19,6 @@ One mark for a run of partitions would be smaller, but an older worker could not
 `BetweenStagesTest.anIdleWorkerWithManyPartitionsWritesLittle` fails without the fix, and `aRoundOfMarksThatIsSpreadOverCommitsReachesEveryPartition` shows that no partition is left out.
 Both are in the simulator, which does not charge for processor time.
 On real processes, two stages of 1,000 partitions on one worker now gave all 80,000 results, through a kill.
+
+## Attacked
+A build was made to send every round one partition to a commit, however small. It passed 60 seeds of the simulator's `ALARMS`.

@@ -36,6 +36,7 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `55684cd` | 9211 | `empty-voter` | Passed. |
 | `55684cd` | 9212 | `forgotten-producer` | Passed. |
 | `cda0e40` | 9202 | 160 | **No verdict.** It was stopped for lack of time after both storms, and its answers were not judged. This build changes a suspected cause of the failure above. |
+| with the last fix of K3 | 4801 | `trials=wrong-clock-at-start` | Passed, with `RATE=200` on three cores, 21,304 events and both wrong clocks. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
 Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.
