@@ -43,6 +43,7 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `504c9d45` | 9304 | `old-voter` | **Failed** PR2: Kafka's producer wrote 14 events to the input twice. That is bug [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md). |
 | `504c9d45` | 9305 | `frozen-through-replace` | Passed. |
 | `504c9d45` | 9306 | `empty-voter` | Passed. |
+| with the last fix of K3 | 4801 | `trials=wrong-clock-at-start` | Passed, with `RATE=200` on three cores, 21,304 events and both wrong clocks. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
 Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.

@@ -7,12 +7,17 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.ser.impl.StringCollectionSerializer;
+import com.fasterxml.jackson.databind.ser.std.CollectionSerializer;
+import com.fasterxml.jackson.databind.ser.std.EnumSetSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +25,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,12 +44,19 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
         }
     }
 
+    /** The elements of one value's sets. Without it, each set within a set would double the work. */
+    private static final class Written {
+        final IdentityHashMap<@Nullable Object, byte[]> json = new IdentityHashMap<>();
+    }
+
     private final ObjectMapper mapper;
+    private final JsonSerializer<?> original;
     private final JsonSerializer<Object> plain;
 
     @SuppressWarnings("unchecked") // It is Jackson's serializer for a collection, and is given nothing else.
-    private JsonSets(ObjectMapper mapper, JsonSerializer<?> plain) {
+    private JsonSets(ObjectMapper mapper, JsonSerializer<?> original, JsonSerializer<?> plain) {
         this.mapper = mapper;
+        this.original = original;
         this.plain = (JsonSerializer<Object>) plain;
     }
 
@@ -59,7 +72,17 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
                             CollectionType type,
                             BeanDescription bean,
                             JsonSerializer<?> plain) {
-                        return type.isTypeOrSubTypeOf(Set.class) ? new JsonSets(mapper, plain) : plain;
+                        if (plain instanceof EnumSetSerializer) {
+                            // It takes no other kind of set, and a field that is declared as a Set may hold either.
+                            JsonSerializer<?> forAny =
+                                    new CollectionSerializer(type.getContentType(), false, null, null);
+                            return new JsonSets(mapper, plain, forAny);
+                        }
+                        boolean isJacksons =
+                                plain instanceof CollectionSerializer || plain instanceof StringCollectionSerializer;
+                        return isJacksons && type.isTypeOrSubTypeOf(Set.class)
+                                ? new JsonSets(mapper, plain, plain)
+                                : plain;
                     }
                 }));
     }
@@ -75,8 +98,15 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     @Override
     public JsonSerializer<?> createContextual(SerializerProvider provider, @Nullable BeanProperty property)
             throws JsonMappingException {
-        JsonSerializer<?> placed = provider.handleSecondaryContextualization(plain, property);
-        return property == null || holdsUnordered(property.getType()) ? new JsonSets(mapper, placed) : placed;
+        return property == null || (holdsUnordered(property.getType()) && !isReadInOrder(property))
+                ? new JsonSets(mapper, original, provider.handleSecondaryContextualization(plain, property))
+                : provider.handleSecondaryContextualization(original, property);
+    }
+
+    /** The job then relies on the order, as it would with a field of that type. */
+    private static boolean isReadInOrder(BeanProperty property) {
+        JsonDeserialize reading = property.getAnnotation(JsonDeserialize.class);
+        return reading != null && LinkedHashSet.class.isAssignableFrom(reading.as());
     }
 
     @Override
@@ -86,13 +116,13 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
 
     @Override
     public void serialize(Object set, JsonGenerator out, SerializerProvider provider) throws IOException {
-        plain.serialize(sorted(set), out, provider);
+        plain.serialize(sorted(set, provider), out, provider);
     }
 
     @Override
     public void serializeWithType(Object set, JsonGenerator out, SerializerProvider provider, TypeSerializer types)
             throws IOException {
-        plain.serializeWithType(sorted(set), out, provider, types);
+        plain.serializeWithType(new LinkedHashSet<>(sorted(set, provider)), out, provider, types);
     }
 
     private static boolean holdsUnordered(JavaType type) {
@@ -101,13 +131,21 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
                 || (type.isArrayType() && holdsUnordered(type.getContentType()));
     }
 
-    private Set<@Nullable Object> sorted(Object set) throws IOException {
+    private List<@Nullable Object> sorted(Object set, SerializerProvider provider) throws IOException {
+        Written written = provider.getAttribute(Written.class) instanceof Written earlier ? earlier : new Written();
+        provider.setAttribute(Written.class, written);
+        ObjectWriter writer = mapper.writer().withAttribute(Written.class, written);
         List<Element> elements = new ArrayList<>();
         for (Object value : (Collection<?>) set) {
-            elements.add(new Element(value, mapper.writeValueAsBytes(value)));
+            byte[] json = written.json.get(value);
+            if (json == null) {
+                json = writer.writeValueAsBytes(value);
+                written.json.put(value, json);
+            }
+            elements.add(new Element(value, json));
         }
         elements.sort(Comparator.comparing(element -> element.json, Arrays::compareUnsigned));
-        Set<@Nullable Object> sorted = new LinkedHashSet<>();
+        List<@Nullable Object> sorted = new ArrayList<>();
         elements.forEach(element -> sorted.add(element.value));
         return sorted;
     }
