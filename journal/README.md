@@ -91,6 +91,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [C2](bug-C2-controller-with-other-code.md). A controller with other code wrote a "complete" savepoint that held none of the state, or crashed for ever
 - [C7](bug-C7-first-controllers-input.md). A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named
 - [A15](bug-A15-outage-counts-as-idleness.md). With idleAfter, an outage of Kafka made events late
+- [K3](bug-K3-clock-jump-expires-state.md). A worker's clock that jumped deleted state and fired timers
 - [A3](bug-A3-table-loses-a-row.md). A table lost a row that was deleted and inserted again, or whose update came late
 - [C5](bug-C5-stop-at-a-savepoint.md). No job could be stopped at a savepoint, so the job that took over repeated results
 - [C3](bug-C3-copy-unread.md). `savepoint copy-unread` reordered a key's events, and its copies could expire or lose their timestamps
@@ -131,6 +132,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [A14](bug-A14-skipped-sliding-window.md). Skipping the timer of one sliding window lost the windows after it
 - [K38](bug-K38-timer-skip-never-spent.md). A skip of a timer was never spent, and then skipped another
 - [K40](bug-K40-reads-show-expired-state.md). A read by key showed state that had expired
+- [A17](bug-A17-five-silent-mistakes.md). Five smaller ways to a wrong result with no error
 - [S8](bug-S8-list-walk-misses-additions.md). A walk over a list missed what was added once the list had been emptied
 - [K5](bug-K5-damage-in-the-store-goes-unseen.md). Damage in the store went unseen, and a restart destroyed the last good copy
 - [R4](bug-R4-latest-differs-between-shards.md). A shard of `import --start latest` that runs later skips events
@@ -170,14 +172,26 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [D3](bug-D3-torn-earlier-segment.md). A log with a torn segment before its last was taken to be whole
 - [D4](bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
 - [E2](bug-E2-trial-that-never-ends.md). A slow worker with new code could not join a busy job
+- [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md). A deposed broker made an idempotent producer write a batch twice
 - [G1](bug-G1-trim-of-a-replaced-journal.md). A leader that woke from a freeze could trim a replaced journal
+- [G5](bug-G5-unchecked-outputs-fill-the-control-log.md). A large fleet that restarted could fill the control log with unchecked outputs
+- [G6](bug-G6-offline-output-and-a-lost-journal-tail.md). A journal's lost tail doubled results if an output stayed offline for over a minute
+- [G7](bug-G7-recovery-forgets-a-stop.md). `--recover-job` woke a job that had stopped for good
+- [H1](bug-H1-skip-and-a-stamp-that-is-ahead.md). A skipped record comes late if the journal's broker was a few minutes ahead
+- [H3](bug-H3-state-of-a-topic-that-was-compacted.md). Expired producer state is believed once compaction has been turned off
+- [H4](bug-H4-lagging-broker-hides-a-growth.md). A broker that is behind lets a job go on with an output's old number of partitions
+- [H5](bug-H5-controller-stopped-right-after-its-workers.md). An orderly stop leaves results in doubt if the controller is stopped right after the workers
 - [O2](bug-O2-many-carried-backlogs.md). Many fenced terms that had carried their backlogs could still fill a controller's memory
 - [P1](bug-P1-fresh-copy-of-the-store.md). A fresh copy of the store passed for it under a running worker, or on a new leader
 - [Q1](bug-Q1-copy-of-a-compacted-input.md). `savepoint copy-unread` copied what compaction had left, and said nothing
 - [Q2](bug-Q2-unfinished-copy-waived.md). `--skip-lost-input` also let a job start on an unfinished copy
 - [Q3](bug-Q3-middle-of-an-export.md). An import of only the middle of an export was called complete
+- [Q6](bug-Q6-one-failed-write-dropped-old-files.md). One failed write made a restarted worker drop its old files
+- [Q9](bug-Q9-shards-with-different-offsets.md). Shards that were given different files of offsets made a complete savepoint
 - [U2](bug-U2-changes-that-descriptions-missed.md). An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set
 - [U3](bug-U3-field-returns-by-another-path.md). A field that was given up could come back where its type was used a second time
+- [X1](bug-X1-kills-block-a-sound-call.md). Kills could block a sound record, or decline a key's view, until an operator came
+- [X3](bug-X3-view-that-hangs-for-many-keys.md). A reader could still end a worker with each new key whose view hangs
 - [Z1](bug-Z1-stranger-copies-a-log.md). A stranger could copy logs from brokers, or give them forged ones
 - [Z2](bug-Z2-log-deleted-after-a-clean-stop.md). A log that was deleted after a clean stop could be elected while it caught up
 - [Z3](bug-Z3-handler-consumes-its-request.md). A service whose handler consumed its request was asked twice, and the second answer counted
@@ -214,33 +228,45 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [C13](bug-C13-clock-jump-stops-the-schedule.md). A forward jump of the leader's clock turns the schedule off
 - [C14](bug-C14-no-load-after-reset-input.md). After `reset-input` on a re-created topic, the load policy sees no load
 - [E1](bug-E1-no-collection-while-a-savepoint-waits.md). Nothing was collected while a savepoint waited for its cut
+- [G8](bug-G8-second-loss-of-an-output.md). An output's second, deeper loss went unnoticed
 - [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
+- [J1](bug-J1-sorted-sets-broke-sound-types.md). Sorting sets in JSON broke sound types
+- [J2](bug-J2-fingerprint-needs-a-hash.md). A flow with two branches failed on records with no usable hash
 - [M1](bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
 - [O1](bug-O1-expiry-that-cannot-be-read.md). A very short producer expiry that the job may not read leaves its outputs unguarded
 - [Q4](bug-Q4-spans-of-a-joined-range.md). A joined range held the spans of all its parts in memory at once
+- [Q5](bug-Q5-job-started-from-a-damaged-savepoint.md). A job started from a damaged savepoint, and stopped half way
+- [Q7](bug-Q7-untrue-answers-about-deleted-savepoints.md). Two untrue answers about deleted savepoints
 - [T1](bug-T1-abandoned-cut-stays-paused.md). A deposed controller left a savepoint's pause standing
 - [U1](bug-U1-sound-keys-refused.md). The trial of keys refused a sound job for good, even from its own savepoint
 - [U5](bug-U5-wrong-controller-ready-at-first.md). A controller with other code said that it was ready until it had read the control log
 - [W1](bug-W1-readers-key-reaches-the-codec.md). A reader's key can make a trusting codec exhaust a node's heap
+- [X2](bug-X2-move-waits-for-an-unrelated-fence.md). A move held requests back for 11.5 s after a change of leader, or a fence elsewhere
+- [X4](bug-X4-trial-refuses-a-codec-that-encrypts.md). The trial refused an unchanged codec that encrypts
 - [Y1](bug-Y1-assignments-pile-up.md). Assignments piled up in the leader while the control log took no writes
+- [Y2](bug-Y2-leader-alone-with-dead-workers.md). A leader that was cut off with only dead workers kept the lead
+- [Y3](bug-Y3-clock-set-back-undoes-a-rescale.md). A clock that was set back undid an operator's rescale
+- [Y5](bug-Y5-probes-by-name-refused.md). A node with `--insecure` refused probes that came by an unlisted name
+- [Y6](bug-Y6-connection-during-a-renewal.md). A connection that was accepted during a renewal kept the removed authority
+- [Z10](bug-Z10-zstd-windows-outside-the-heap.md). Very large zstd batches can take over 500 MB outside a worker's heap
 - [Z6](bug-Z6-fifth-partition-starves.md). Four partitions with very large batches could keep a fifth waiting for ever
 - [Z8](bug-Z8-idle-buffers-of-large-values.md). Values of 4 MB in several ranges ran a worker out of memory after a failover
 - [F11](bug-F11-no-verdict-without-a-savepoint.md). `tidewater chaos --job shop` gave no verdict if no savepoint was completed
 - [F12](bug-F12-no-verdict-after-expired-output.md). `tidewater chaos` could end in `expired-output` with no verdict
 - [K59](bug-K59-milder-quota.md). The `quota` fault had been made milder
 - [K61](bug-K61-lost-objects-on-fresh-workers.md). `lost-objects` tested only workers that had just restarted
+- [K62](bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
 - [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
 - [K66](bug-K66-changed-tests-with-no-second-reader.md). Changes to fault tests had had no second reader
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
 - [K10](bug-K10-event-from-the-future.md). One event from the future made its partition late for good
-- [K3](bug-K3-clock-jump-expires-state.md). A worker's clock that jumped deleted state and fired timers
 - [L11](bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
 - [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
-- [A17](bug-A17-five-silent-mistakes.md). Five smaller ways to a wrong result with no error
 - [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
 - [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
+- [Q8](bug-Q8-replica-under-a-running-worker.md). An exact replica of the store passes for it under a running worker
 - [U4](bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
 - [K51](bug-K51-kafka-3-9-and-lost-disks.md). On Kafka 3.9 an emptied voter cannot join, and a lone copy's lost tail cannot be seen
 - [L5](bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
@@ -250,9 +276,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
 - [K47](bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
 - [K22](bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
-- [Z10](bug-Z10-zstd-windows-outside-the-heap.md). Very large zstd batches can take over 500 MB outside a worker's heap
+- [H2](bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stays good for too long if a node and the journal's broker share a wrong clock
+- [Y4](bug-Y4-worker-cut-from-its-input.md). A worker that alone cannot read its input keeps its ranges
 - [K60](bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
-- [K62](bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
 - [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K67](bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
 - [K68](bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
