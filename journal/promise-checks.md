@@ -44,6 +44,7 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `504c9d45` | 9305 | `frozen-through-replace` | Passed. |
 | `504c9d45` | 9306 | `empty-voter` | Passed. |
 | `504c9d45` | 9307 | `forgotten-producer` | Passed. |
+| with the last fix of K3 | 4801 | `trials=wrong-clock-at-start` | Passed, with `RATE=200` on three cores, 21,304 events and both wrong clocks. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
 Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.
@@ -61,7 +62,7 @@ Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6
 | `6bfbb9f` | 9225 | `large-reads`, `poison`, `backlog` | **Failed** PR26 and PR42, as a large view ended a worker. It got through the other two, so the backlog was then put into one partition and larger batches. |
 | `6bfbb9f` | 9227 | `backlog` | **Failed** PR16 and PR41: it could not read one of the batches. |
 | `504c9d45` | 9302 | all, with a storm of 30 s | **Failed** PR26: a view that is too large got only 503 ([E5](bug-E5-large-view-times-out.md)). Every answer was right, for 154,744 events and 42 faults, and neither E2 nor E3 showed. |
-| `504c9d45` | 9308 | `wrong-clock-at-start` | **Failed** PR36 and PR48: 125 calls saw state that had expired, which is what is left of K3. No timer fired early. A second start of this seed, made by mistake, was ended after a minute. |
+| `504c9d45` | 9308 | `wrong-clock-at-start` | **Failed** PR36 and PR48: 125 calls saw state that had expired, which is what was then left of K3. No timer fired early. A second start of this seed, made by mistake, was ended after a minute. |
 | `504c9d45` | 9312 | `large-reads` | **Failed** PR26 in the same way as seed 9302. It was run to record the errors' text. |
 
 ## Runs of `tidewater chaos`
