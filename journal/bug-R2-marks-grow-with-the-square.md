@@ -21,4 +21,4 @@ Both are in the simulator, which does not charge for processor time.
 On real processes, two stages of 1,000 partitions on one worker now gave all 80,000 results, through a kill.
 
 ## Attacked
-A build was made to send every round one partition to a commit, however small. It passed 60 seeds of the simulator's `ALARMS`.
+A build was made to send every round one partition to a commit, however small. It passed 60 seeds each of the simulator's `ALARMS`, `STOPPED_ALARMS` and `SAVED_ALARMS`.
