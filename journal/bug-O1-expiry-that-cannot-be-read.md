@@ -16,3 +16,6 @@ An existing job under ACLs needs the right or the setting before it is upgraded.
 ## Test
 `ShortExpiryIT.aLimitThatIsOverTheExpiryIsNotTakenForAGuardIfTheExpiryMayNotBeRead` first showed the bug, and `anExpiryThatTheOperatorStatesDoesForOneThatMayNotBeRead` covers the way out.
 `DeploymentIT` runs the metering job with only the rights and the settings of `deploy/kafka`.
+
+## Attacked
+`ShortExpiryIT` passes on Kafka 3.9 too. The expiry in `deploy/kafka/client.properties` is that of `server.properties`, and the Kubernetes files hand that file to the nodes. An older entry of the changelog, which said that a job without the right is unguarded, was mended.
