@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -49,6 +50,28 @@ class StopAtSavepointTest extends StagedTallies {
         senders.pause(true);
         assertThat(startFrom(originOf(id))).isEmpty();
         serveEveryKey();
+    }
+
+    @Test
+    void aStopOutlastsTheRecoveryOfTheControlLogFromAnOlderCopy() {
+        SavepointId id = begin(true);
+        while (!cluster.store().names().contains("savepoint." + id + ".manifest")) {
+            world.timeline().runFor(10 * Timeline.MILLIS);
+        }
+        cluster.machines().forEach(Machine::losePower);
+        long published = published();
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.store().names().stream()
+                .filter(ControlCopies::isCopy)
+                .forEach(copy -> cluster.recover(copy.split("\\.", 2)[0]));
+        cluster.machines().forEach(cluster::boot);
+        world.timeline().runFor(60 * Timeline.SECONDS);
+
+        assertThat(published()).as("results that the next job publishes too").isEqualTo(published);
+        assertThat(problems()).contains("has stopped for good at savepoint " + id);
     }
 
     @Test
@@ -189,7 +212,7 @@ class StopAtSavepointTest extends StagedTallies {
 
         assertThat(startFrom(new Origin(id, schema, true, refusals::add)).orElseThrow())
                 .contains("tallied-0: offsets 0 to 0 were deleted unread", "--skip-lost-input");
-        assertThat(startFrom(new Origin(id, schema, true, false, true, false, refusals::add)))
+        assertThat(startFrom(new Origin(id, schema, true, false, true, false, false, refusals::add)))
                 .isEmpty();
     }
 
@@ -204,7 +227,7 @@ class StopAtSavepointTest extends StagedTallies {
         catalog.beginCopy(id, cluster.kafka().idOf(Tallies.INPUT));
         assertThat(startFrom(fresh).orElse("it started")).contains("has failed, or still runs");
         refusals.clear();
-        Origin lenient = new Origin(id, fresh.schema(), true, false, true, false, refusals::add);
+        Origin lenient = new Origin(id, fresh.schema(), true, false, true, false, false, refusals::add);
         assertThat(startFrom(lenient).orElse("it started"))
                 .as("with --skip-lost-input")
                 .contains("has failed, or still runs");
