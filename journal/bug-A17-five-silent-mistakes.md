@@ -13,8 +13,8 @@ All five were shown in the test kit, or with a codec alone.
 5. A write kept the later of the old end and the new, so that an event which is out of order shortens no life.
 
 ## Fix
-- **1.** After a `map` the values have no codec, so nothing can copy them. `Branches` takes a `Fingerprint` of the value instead, and the call fails before a branch gets a value that another has changed. Like any failure, that blocks the range
-  until the job is mended, or makes a dead letter if the stage says so. It costs a walk over the value for each branch. It does not see a change beyond a value's first 4,096 parts, or one that a class's own `hashCode` ignores,
+- **1.** After a `map` the values have no codec, so nothing can copy them. `Branches` takes a `Fingerprint` of the value instead, and the call fails before a branch gets a value that another has changed. That blocks the range
+  until the job is mended, even with `OnFailure.DEAD_LETTER`. It costs a walk over the value for each branch. It does not see a change beyond a value's first 4,096 parts, or one that a class's own `hashCode` ignores,
   and it takes a field that caches something for a change, unless that is `transient` or its class has a `hashCode`.
 - **2.** `Codecs.STRING` throws `BadRecordException` for such a string. That costs a look at the bytes of each string. A job that cuts strings in the middle of a pair now gets dead letters, or blocks, where it wrote `?`.
 - **3.** `JsonCodec` writes a set in the order of its elements' JSON, unless it is declared as a `SortedSet`, an `EnumSet` or a `LinkedHashSet`. That costs writing each element twice. Stored keys would be orphaned, so such a codec has another
@@ -33,7 +33,8 @@ All five were shown in the test kit, or with a codec alone.
 ## Attacked
 The fixes of 1 and 3 broke sound jobs: see [J1](bug-J1-sorted-sets-broke-sound-types.md) and [J2](bug-J2-fingerprint-needs-a-hash.md).
 Encoding and printing a decoded Avro record, Protobuf message or Jackson tree changed no fingerprint. A class of the job's own that fills a cache in a plain field is still taken for changed, and the error now says to make that field `transient`.
-In a stage with `OnFailure.DEAD_LETTER`, that error makes dead letters as any other does.
+In a stage with `OnFailure.DEAD_LETTER`, that error made dead letters of sound records. It is now a `SharedRecordException`, which blocks the range in any stage, also if it is wrapped
+(`aRecordThatABranchHasChangedIsNoDeadLetter` fails without that). A function of the job's that catches it around its own output, and drops it, still hides it.
 
 Code that sorts the sets of a map's stored keys is refused. But the refusal said to use a new name, which would have given up the state. It now names `withUnsortedSets()`
 (`codeThatWouldNotFindUnsortedKeysIsRefusedAndToldWhatToAdd`). Sets in values and outputs are sorted with no refusal.

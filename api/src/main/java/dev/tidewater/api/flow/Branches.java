@@ -17,9 +17,7 @@ final class Branches<K, V> implements Sink<K, V> {
         int before = sinks.size() > 1 ? Fingerprint.of(value) : 0;
         for (int i = 0; i < sinks.size(); i++) {
             if (i > 0 && Fingerprint.hasChanged(value, before)) {
-                throw new IllegalStateException(
-                        "one branch of a flow has changed a " + value.getClass().getName()
-                                + " that its other branches get too; have that branch make a new object instead, or if the change only fills a cache, make that field transient");
+                throw new SharedRecordException(value.getClass());
             }
             sinks.get(i).accept(key, value, context);
         }

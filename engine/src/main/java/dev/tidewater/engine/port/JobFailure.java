@@ -1,5 +1,7 @@
 package dev.tidewater.engine.port;
 
+import dev.tidewater.api.flow.SharedRecordException;
+
 /** Whatever a job's code throws is a failure of that piece of work and not of the node, unless the heap is exhausted. */
 public final class JobFailure {
     private static final int MOST_CHARS = 4000;
@@ -30,14 +32,16 @@ public final class JobFailure {
     }
 
     /**
-     * Whether the JVM itself has failed, even if a future or a service has wrapped that. It says nothing of the event that met it.
+     * Whether the JVM itself has failed, or a flow has refused to go on, even if a future or a service has wrapped that. It says
+     * nothing of the event that met it.
      *
      * @param failure as {@link #of} has returned it
      */
-    public static boolean isOfTheJvm(Throwable failure) {
+    public static boolean isNoFaultOfTheEvent(Throwable failure) {
         Throwable cause = failure;
         for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
-            if (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError)) {
+            if (cause instanceof SharedRecordException
+                    || (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError))) {
                 return true;
             }
             cause = cause.getCause();

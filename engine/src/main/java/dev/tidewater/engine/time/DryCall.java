@@ -47,7 +47,7 @@ final class DryCall implements Context {
             return !call.stopped
                     && (e instanceof BadRecordException
                             || (stage.onFailure() == OnFailure.DEAD_LETTER
-                                    && !JobFailure.isOfTheJvm(JobFailure.of(e))));
+                                    && !JobFailure.isNoFaultOfTheEvent(JobFailure.of(e))));
         }
     }
 

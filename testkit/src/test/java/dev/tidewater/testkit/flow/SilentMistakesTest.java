@@ -10,6 +10,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
@@ -269,6 +270,20 @@ class SilentMistakesTest {
 
         assertThatThrownBy(() -> rig.send("left", "k", "100", 0))
                 .hasMessageContainingAll("one branch", "StringBuilder", "new object");
+        assertThat(rig.results()).isEmpty();
+    }
+
+    @Test
+    void aRecordThatABranchHasChangedIsNoDeadLetter() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Flow<String, Bill> bills = pipeline.from(
+                            plain("left").deadLetters("bad").onFailure(OnFailure.DEAD_LETTER))
+                    .map(_ -> new Bill());
+            bills.map(bill -> "" + ++bill.net).to(OUT);
+            bills.map(bill -> "" + bill.net).to(OUT);
+        });
+
+        assertThatThrownBy(() -> rig.send("left", "k", "", 0)).hasMessageContainingAll("one branch", "transient");
         assertThat(rig.results()).isEmpty();
     }
 

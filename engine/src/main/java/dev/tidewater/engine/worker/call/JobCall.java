@@ -481,7 +481,7 @@ public final class JobCall<K, V> implements Context {
             return new Outcome.Rejected(String.valueOf(thrown.getMessage()));
         }
         Throwable failure = JobFailure.of(thrown);
-        return stage.onFailure() == OnFailure.DEAD_LETTER && !JobFailure.isOfTheJvm(failure)
+        return stage.onFailure() == OnFailure.DEAD_LETTER && !JobFailure.isNoFaultOfTheEvent(failure)
                 ? new Outcome.Rejected("the function threw " + failure)
                 : new Outcome.Failed(failure);
     }
