@@ -19,4 +19,4 @@ Together the first three left the new default with little under faults. The blac
 | The test kit's `Cluster.settle` goes on while a range waits for a table | As strict. It is bounded, and still throws on any problem in `status`. |
 | The planted bug `go-idle-on-a-deposed-leaders-word` | As strict, by reading. It replaces the new call with the same unconfirmed estimate. |
 | The tests of A17, K3, K39, R2 and R3 that were expected to fail | Each asserts what its wrapped assertion did. |
-| `aNewOwnerWhoseClockIsWrongExpiresNoStateAndFiresNoTimer` now sets the clock before it expects its last result | Changed with [K3](bug-K3-clock-jump-expires-state.md), since that result writes state that expires. It also checks the block, its cause and the way out. Nobody else has read this change yet. |
+| `aNewOwnerWhoseClockIsWrongExpiresNoStateAndFiresNoTimer` now sets the clock before it expects its last result | Changed with [K3](bug-K3-clock-jump-expires-state.md), since that result writes state that expires. It also checks the block, its cause and the way out. It was [read later](changed-tests-second-wave.md). |

@@ -159,7 +159,8 @@ This reader wrote none of those 26 commits. It read their net change: every chan
 [the quota is tight again](bug-K59-milder-quota.md), and [the slow follower's drill requires 200 records](bug-K62-slow-follower-check-nearly-empty.md). Somebody who did not write them read all four, and found them as strict as before.
 
 ## The changes that came with the fixes after `6bfbb9f`
-Somebody who did not write them has read them, area by area: [brokers](changed-tests-brokers.md), [calls](changed-tests-calls.md), [input](changed-tests-input.md), [later](changed-tests-later.md), [outputs](changed-tests-outputs.md), [savepoints](changed-tests-savepoints.md), [time](changed-tests-time.md), [upgrades](changed-tests-upgrades.md).
+Somebody who did not write them has read them, area by area: [brokers](changed-tests-brokers.md), [calls](changed-tests-calls.md), [input](changed-tests-input.md), [later](changed-tests-later.md), [members](changed-tests-members.md), [outputs](changed-tests-outputs.md), [savepoints](changed-tests-savepoints.md), [store](changed-tests-store.md), [tails](changed-tests-tails.md), [time](changed-tests-time.md), [upgrades](changed-tests-upgrades.md).
+Those after `9d58f61` are in [the second wave](changed-tests-second-wave.md).
 
 The last three came of a full run of the tests, which they had failed. Somebody who did not write them read them too, and found each as strict:
 

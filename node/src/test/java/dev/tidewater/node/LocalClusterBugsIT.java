@@ -20,7 +20,11 @@ import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.DevelopmentSecrets;
 import dev.tidewater.node.security.Secrets;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -31,20 +35,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -143,7 +152,9 @@ class LocalClusterBugsIT {
         Identity printer = authority.issue(List.of("printer.example"), NEXT_MONTH);
         assertThat(topicsSeenBy(member)).contains("lines");
 
-        assertThatThrownBy(() -> topicsSeenBy(printer, Duration.ofSeconds(8))).isInstanceOf(ExecutionException.class);
+        assertThat(isAnswered(member)).isTrue();
+
+        assertThat(isAnswered(printer)).isFalse();
     }
 
     @Test
@@ -292,7 +303,7 @@ class LocalClusterBugsIT {
 
         assertThat(topicsSeenBy(next)).contains("lines");
         Identity thief = new Identity(member.key(), member.chain(), next.authorities());
-        assertThatThrownBy(() -> topicsSeenBy(thief, Duration.ofSeconds(8))).isInstanceOf(ExecutionException.class);
+        assertThat(isAnswered(thief)).isFalse();
     }
 
     /** The script is given the whole command as its arguments. */
@@ -363,15 +374,32 @@ class LocalClusterBugsIT {
     }
 
     private static Set<String> topicsSeenBy(Identity identity) throws Exception {
-        return topicsSeenBy(identity, Duration.ofMinutes(1));
+        try (Admin admin = Admin.create(as(identity))) {
+            return admin.listTopics().names().get();
+        }
     }
 
-    /** Kafka's client takes a closed connection for a passing fault, and tries until its time is up. */
-    private static Set<String> topicsSeenBy(Identity identity, Duration patience) throws Exception {
-        try (Admin admin = Admin.create(as(identity))) {
-            return admin.listTopics(new ListTopicsOptions().timeoutMs((int) patience.toMillis()))
-                    .names()
-                    .get();
+    /** Kafka's client cannot tell a broker that closes the connection from a slow one. Here a slow one fails the test. */
+    private static boolean isAnswered(Identity identity) throws Exception {
+        short version = 9;
+        byte[] request = Utils.toArray(MetadataRequest.Builder.allTopics()
+                .build(version)
+                .serializeWithHeader(new RequestHeader(ApiKeys.METADATA, version, "asker", 1)));
+        try (DefaultSslEngineFactory tls = new DefaultSslEngineFactory()) {
+            tls.configure(new AdminClientConfig(as(identity)).values());
+            try (Socket socket = tls.sslContext()
+                    .getSocketFactory()
+                    .createSocket(Utils.getHost(bootstrap), Utils.getPort(bootstrap))) {
+                socket.setSoTimeout(60_000);
+                DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+                out.writeInt(request.length);
+                out.write(request);
+                return socket.getInputStream().read() >= 0;
+            } catch (ConnectException notListening) {
+                throw notListening;
+            } catch (SSLException | SocketException closed) {
+                return false;
+            }
         }
     }
 
