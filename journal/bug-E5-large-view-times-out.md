@@ -7,10 +7,10 @@ The trial `large-reads` of [the check of the promises](promise-checks.md) asks f
 No node crashed and no answer was wrong. The cache was 4 MiB and the cores were crowded; in the second run even views of 6 MB timed out.
 
 ## Cause
-It has not been traced. A view is found too large only once that much has been loaded, which probably takes longer than a read may wait.
+A view is found too large only once all of it has been loaded, and `Reads` gives up after 5 s. The cache is smaller than the view, so the next read gets no further. The simulator shows that; the trial's own runs were not traced.
 
 ## Fix
-Nothing has been tried yet. First run the trial on idle cores. If it fails there too, remember for a while which keys were refused, so that the next try gets its 400 at once.
+Nothing has been tried yet. Let a read that has run out of time load on, and remember for a while which keys were refused, so that the next try gets its 400 at once.
 
 ## Test
-There is none but the trial, which is not in CI.
+`LargeViewTest.aBusyWorkerSaysThatItIsTooLarge`, in which each task waits 200 ms, is expected to fail. Its neighbour shows that an idle worker gives the right refusal.

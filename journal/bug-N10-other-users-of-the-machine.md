@@ -21,5 +21,5 @@ The directories above a cluster's are not checked: whoever owns one can swap wha
 On real processes, the other user can no longer read the state, and the planted directory is refused.
 
 ## Attacked
-After `up --secrets` in an open directory that was there already, the user `nobody` could read only `cluster.json`, which has the job's parameters, and three files with no state and no key in them.
-By reading, the pods of `deploy/kubernetes` are not affected: they make their own `runs` in an empty volume, and their store is S3. The directories above a cluster's are still not checked.
+After `up --secrets` in an open directory that was there already, the user `nobody` could read only `cluster.json`, which has the job's parameters, and three files with no state and no key in them ([E11](bug-E11-cluster-record-is-readable.md)).
+By reading, the pods of `deploy/kubernetes` are not affected: they make their own `runs` in an empty volume, and their store is S3. The directories above a cluster's are still not checked ([E10](bug-E10-directories-above-a-cluster.md)).

@@ -2,6 +2,7 @@ package dev.tidewater.engine.lineage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -19,6 +20,7 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -26,15 +28,17 @@ import org.junit.jupiter.api.Test;
 
 /** What may happen to the layers while a working set is being saved, which takes too short a time for the simulator to hit. */
 class LineageTest implements Tasks {
-    private final Ports ports =
-            new Ports(new ManualLoop(), null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
+    private final ManualLoop loop = new ManualLoop();
+    private final Ports ports = new Ports(loop, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
+    private final RunShelf shelf = new RunShelf(ports, Settings.DEFAULTS, "job", new Term(1));
     private final Lineage lineage = new Lineage(
             Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
             new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
-            new RunShelf(ports, Settings.DEFAULTS, "job", new Term(1)));
+            shelf);
     private final Layer older = layer("older", Family.ENTRIES);
     private final Layer newer = layer("newer", Family.ENTRIES);
     private final Layer workingSet = layer("working-set", Family.WORKING_SET);
+    private int tasks;
 
     @Test
     void noMergeCrossesThePlaceOfTheNextWorkingSet() {
@@ -63,8 +67,44 @@ class LineageTest implements Tasks {
         assertThat(lineage.layers()).containsExactly(rewritten, workingSet);
     }
 
+    @Test
+    void aDeletionIsMergedAwayAfterADay() {
+        lineage.snapshotSaved(List.of(older), 1);
+
+        assertThat(tasksTwoDaysAfterADeletion()).isPositive();
+    }
+
+    @Test
+    void aDeletionAboveASavedWorkingSetIsMergedAwayAfterADay() {
+        lineage.snapshotSaved(List.of(older), 1);
+        lineage.reserveWorkingSet();
+        lineage.workingSetSaved(List.of(workingSet));
+        lineage.releaseWorkingSet();
+        int merges = tasksTwoDaysAfterADeletion();
+
+        KnownBug.expectFailure(
+                "E9",
+                "merges begun",
+                () -> assertThat(merges).as("merges begun").isPositive());
+    }
+
+    private int tasksTwoDaysAfterADeletion() {
+        Merges merges = new Merges(Family.ENTRIES, loop, Settings.DEFAULTS, lineage, shelf, () -> false, () -> {});
+        Run deletion = new Run("deletion", 1, 1, Slice.ALL, Family.ENTRIES, 1, 1);
+        lineage.snapshotSaved(List.of(new Layer(deletion, Slice.ALL)), 2);
+        lineage.layers().forEach(shelf.files()::markLocal);
+        merges.startIfDue();
+        assertThat(tasks).isZero();
+
+        loop.runFor(Duration.ofDays(2).toNanos());
+        merges.startIfDue();
+        return tasks;
+    }
+
     @Override
-    public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {}
+    public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+        tasks++;
+    }
 
     private static Layer layer(String name, Family family) {
         return new Layer(new Run(name, 1, 1, Slice.ALL, family), Slice.ALL);

@@ -2,6 +2,7 @@ package dev.tidewater.engine.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
@@ -33,19 +34,24 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.run.RunCheck;
 import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The test plays the tasks, and a network with the old owners on it. */
@@ -57,6 +63,7 @@ class RunCopyTest implements Tasks, Network {
     private final ManualLoop loop = new ManualLoop();
     private final Map<Address, Slice> held = new HashMap<>();
     private final MemoryDisk sourceDisk = new MemoryDisk();
+    private final MemoryDisk disk = new MemoryDisk();
     private final MemoryStore store = new MemoryStore();
     private Listener listener;
     private Facilities facilities;
@@ -99,6 +106,53 @@ class RunCopyTest implements Tasks, Network {
                 .isNotEmpty();
     }
 
+    @Test
+    void theGoodPartOfAnOldFileIsNotOverwrittenFromADamagedStore() throws IOException {
+        Run run = runOfManyKeys();
+        Layer part = new Layer(run, new Slice(0, Keys.HASH_LIMIT / 2));
+        finish(copyOf(part, 0));
+        assertThat(damageOnTheDisk(part)).isEmpty();
+        Layer whole = new Layer(run, Slice.ALL);
+        assertThat(damageOnTheDisk(whole)).isPresent();
+        sourceDisk.write("run", 5, new byte[] {(byte) ~sourceDisk.read("run", 5, 1)[0]}, 1);
+        store.delete("run");
+        store.upload("run", sourceDisk, run.size());
+
+        RunCopy ofTheNextTerm = copyOf(whole, 0);
+        facilities.shelf().leftovers().add("run");
+        finish(ofTheNextTerm);
+        Optional<?> damage = damageOnTheDisk(part);
+
+        KnownBug.expectFailure(
+                "E8", "Expecting an empty Optional", () -> assertThat(damage).isEmpty());
+    }
+
+    private Optional<?> damageOnTheDisk(Layer layer) throws IOException {
+        RunCheck check = new RunCheck(layer, disk::read);
+        Optional<?> damage = Optional.empty();
+        while (damage.isEmpty() && !check.isDone()) {
+            damage = check.step();
+        }
+        return damage;
+    }
+
+    private Run runOfManyKeys() throws IOException {
+        ByteWriter groups = new ByteWriter(64);
+        IntStream.range(0, 50_000)
+                .mapToObj(key -> ByteBuffer.allocate(4).putInt(key).array())
+                .sorted(Comparator.<byte[]>comparingInt(Keys::hash).thenComparing(Arrays::compareUnsigned))
+                .forEach(key -> {
+                    CellWriter cells = new CellWriter();
+                    cells.add(NAME, NAME.length, key, 0, key.length);
+                    Groups.write(groups, Keys.hash(key), key, cells);
+                });
+        Run run = new RunFiles(sourceDisk, store, 1024, 0)
+                .fold("run", Family.VALUES, Slice.ALL, List.of(groups.toArray()))
+                .orElseThrow();
+        store.upload("run", sourceDisk, run.size());
+        return run;
+    }
+
     private RunCopy copyOf(Layer layer, int earlierEpochs) {
         return copyOf(layer, Collections.nCopies(earlierEpochs, Slice.ALL));
     }
@@ -107,7 +161,7 @@ class RunCopyTest implements Tasks, Network {
     private RunCopy copyOf(Layer layer, List<Slice> earlierSlices) {
         Range range = Range.whole(0);
         Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0, TopicId.UNKNOWN);
-        Ports ports = new Ports(loop, null, this, this, new MemoryDisk(), store, new Random(1));
+        Ports ports = new Ports(loop, null, this, this, disk, store, new Random(1));
         facilities = Facilities.open(
                 ports,
                 Settings.DEFAULTS,

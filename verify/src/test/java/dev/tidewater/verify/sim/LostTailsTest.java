@@ -2,12 +2,19 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +24,9 @@ class LostTailsTest extends StagedCounts {
     private static final String AWAITED_OUTPUT = "waits for counts-0";
     private static final String LOST_COMMITS =
             "lost the last commits in the journal of w1 (counts has 1 of their records)";
+
+    private final List<Callable<?>> heldBatches = new ArrayList<>();
+    private boolean holdsBatches;
 
     @BeforeEach
     void start() {
@@ -230,6 +240,71 @@ class LostTailsTest extends StagedCounts {
         pass(20);
 
         assertReported("are gone from counts-0 before offset 3");
+    }
+
+    @Test
+    void aLostCommitsResultThatArrivesAfterTheCheckIsNotDoubledInSilence() throws Exception {
+        cluster.tap((_, ports) -> holdingBatches(ports));
+        restart(cluster.workers());
+        pass(30);
+        Machine paused = cluster.workers().getFirst();
+        cluster.ensureWorkers(2);
+        pass(15);
+        List<Long> kept = journals().stream().map(SimPartition::writtenEnd).toList();
+        holdsBatches = true;
+        send("key", "count");
+        assertThat(world.timeline().runUntil(() -> !heldBatches.isEmpty(), Timeline.SECONDS))
+                .isTrue();
+        holdsBatches = false;
+        Runnable wake = paused.loop().pause();
+        cutJournalsBackTo(kept);
+        pass(15);
+        assertRight(3);
+
+        wake.run();
+        heldBatches.getFirst().call();
+        pass(120);
+
+        KnownBug.expectFailure("E6", "[1, 2, 3, 3]", () -> assertRightOrUnhealthy(3));
+    }
+
+    @Test
+    void anOutputsLossIsFoundAfterTheJournalWasReplaced() {
+        pass(5);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(20);
+        assertThat(order(new Remedy.ReplaceJournal()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(120);
+        assertRight(2);
+        assertThat(problems()).isEmpty();
+
+        loseTheLastResult();
+        pass(30);
+        count(1);
+        pass(120);
+
+        KnownBug.expectFailure("E7", "[1, 3]", () -> assertRightOrUnhealthy(3));
+    }
+
+    /** A batch that is held has passed the engine's last look at the clock, as one in the client's buffer has. */
+    private Ports holdingBatches(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (holdsBatches && method.getName().equals("publish")) {
+                        heldBatches.add(() -> method.invoke(ports.log(), arguments));
+                        return null;
+                    }
+                    return method.invoke(ports.log(), arguments);
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
     }
 
     private Runnable loseACommitWhileTheOutputIsOffline() {
