@@ -37,3 +37,5 @@ In a stage with `OnFailure.DEAD_LETTER`, that error makes dead letters as any ot
 
 Code that sorts the sets of a map's stored keys is refused. But the refusal said to use a new name, which would have given up the state. It now names `withUnsortedSets()`
 (`codeThatWouldNotFindUnsortedKeysIsRefusedAndToldWhatToAdd`). Sets in values and outputs are sorted with no refusal.
+
+The longest lifetime that `Ttl` allows fits its 45 bits, in a value and in a map (`theLongestTimeToLiveIsStoredWhole`).

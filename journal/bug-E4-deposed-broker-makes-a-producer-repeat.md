@@ -40,3 +40,9 @@ It does not cover:
 `LeaseTest` checks that updates that waited during a pause renew nothing. The trap was run again with seed 9304, and passed: the woken broker closed every connection until the quorum was back.
 
 The other test of `DeposedLeaderIT`, `OperatedKafkaIT` and the operations of `tidewater chaos` check Tidewater's client against a deposed broker that answers. Their brokers now run without the gate, as a user's own would.
+
+## Attacked
+Three voters and a broker with no vote were run with SASL, and again on Kafka 3.9. With one voter killed, then a second paused for 6 s, and then all killed and started, they served again each time, and every acknowledged record was there.
+With SASL they also did after a restart of all with one disk emptied. Setting voters' times of day an hour back and ahead closed no connection.
+
+Slow disks do keep a sound cluster from serving: see [I4](bug-I4-slow-disks-close-brokers.md). [I5](bug-I5-lease-awaits-a-lost-tail.md) is a rarer wait.

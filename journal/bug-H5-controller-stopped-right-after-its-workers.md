@@ -19,3 +19,6 @@ There is a new message. A job's last workers now stop processing at SIGTERM inst
 `OutputOutagesTest.theLastWorkerLeavesNoResultInDoubtThoughTheControllersAreStoppedAsItExits` failed before.
 Its controllers' searches hang, as a slow one's do for a moment.
 The reproduction was run once more, and gave 400,000 results for 400,000 events with no operator. That shows little, since the controller won the race in that run too.
+
+## Attacked
+A second worker was started from 0 to 2 s after the last one's SIGTERM, under load. Each time it took over, and every count came once (`aWorkerThatJoinsAsTheLastOneQuitsTakesOver`).

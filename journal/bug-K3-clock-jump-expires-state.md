@@ -45,3 +45,5 @@ State that outlives its time is a wrong answer too (PR36). At first a time to li
 Such a worker now uses none of it. `stateThatIsWrittenWhileAClockHasAlwaysBeenAheadExpiresInTime` and `noReadShowsWhatHasExpiredOnAWorkerWhoseClockWasAlwaysWrong` fail without that.
 `brokersThatAreSlowFromAWorkersStartBlockNoStateThatExpires` shows that slow brokers block nothing.
 The trial `wrong-clock-at-start` now passes on real processes, with 2,862 reads of state that had to have expired.
+
+The block also stops a worker whose own clock is right, if it restarts beside a broker whose clock is wrong: see [I2](bug-I2-brokers-clock-blocks-a-new-worker.md).

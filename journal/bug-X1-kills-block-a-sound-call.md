@@ -20,3 +20,6 @@ So does one that exhausts the heap of a worker which was started without the lau
 `DeadlyCallsTest.aSoundCallInWhichTwoWorkersAreKilledGoesOnByItself` and `oneDeathCountsOnceHoweverManyProcessesReportIt` fail without the fix.
 `aCallThatAlwaysEndsItsProcessForNoKnownReasonIsNamedAndTriedEverMoreRarely` has the other side, and `OutOfMemoryMarkIT` has the launcher.
 On real processes, two kills in a call of 1.5 s blocked its range before the fix, and now cost 10 s. The first reproduction of K16 still ends in a block that names the record.
+
+## Attacked
+All controllers were restarted during a pause. The next leader ended it, and `status` was clean (`aPauseEndsThoughTheLeaderChangesDuringIt`).

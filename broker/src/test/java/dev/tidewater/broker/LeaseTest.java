@@ -2,6 +2,7 @@ package dev.tidewater.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,36 @@ class LeaseTest {
 
         hear(1);
         assertThat(lease.isHeld()).isTrue();
+    }
+
+    @Test
+    void itLastsWhileASlowQuorumGoesOnCommitting() {
+        hear(3);
+        long applied = logEnd;
+        for (int record = 0; record < 100; record++) {
+            now += RENEWAL;
+            if (++logEnd - applied > 7) {
+                lease.applied(applied++);
+            }
+        }
+
+        KnownBug.expectFailure(
+                "I4", "to be true", () -> assertThat(lease.isHeld()).isTrue());
+    }
+
+    @Test
+    void itComesBackSoonAfterTheLogHasLostALongTail() {
+        hear(3);
+        long committed = logEnd;
+        logEnd += 1_000;
+        lease.applied(committed);
+        now += TERM;
+        logEnd = committed + 1;
+
+        hear(100);
+
+        KnownBug.expectFailure(
+                "I5", "to be true", () -> assertThat(lease.isHeld()).isTrue());
     }
 
     private void hear(int records) {

@@ -324,6 +324,23 @@ class SilentMistakesTest {
         assertThat(job.take(OUT).getLast().getValue()).isEqualTo(seen);
     }
 
+    @Test
+    void theLongestTimeToLiveIsStoredWhole() {
+        AtomicReference<Duration> lifetime =
+                new AtomicReference<>(Duration.ofDays(365_001).minusMillis(1));
+        JobHarness job = renewing(Timer.Domain.EVENT_TIME, lifetime, Duration.ofMinutes(1));
+        Input<String, String> in = job.input("in", Codecs.STRING, Codecs.STRING);
+        in.send("ann", "old", 20_000).send("bob", "old", 20_000);
+        lifetime.set(Duration.ofSeconds(10));
+        in.send("cat", "has the job upgraded", 20_000);
+        in.send("ann", "new", 15_000).send("bob", "new", 15_000);
+        job.take(OUT);
+
+        in.send("ann", "", 29_999).send("bob", "", 30_000);
+
+        assertThat(job.take(OUT)).extracting(Map.Entry::getValue).containsExactly("new new", "nothing nothing");
+    }
+
     private static String seenTwoDaysAfterTheLifetimeBecameAnHour(Timer.Domain domain) {
         AtomicReference<Duration> lifetime = new AtomicReference<>(Duration.ofDays(30));
         JobHarness job = renewing(domain, lifetime, Duration.ZERO);

@@ -142,6 +142,22 @@ class DeadlyCallsTest {
     }
 
     @Test
+    void aPauseEndsThoughTheLeaderChangesDuringIt() {
+        send("killed twice");
+        for (int second = 0; second < 60 && !problems().contains("offset 1"); second++) {
+            runSeconds(1);
+        }
+        assertThat(problems()).contains("offset 1");
+        assertThat(done).doesNotContain("killed twice");
+
+        cluster.controllers().forEach(this::restart);
+        runSeconds(60);
+
+        assertThat(done).as(problems()).contains("killed twice");
+        assertThat(problems()).isEqualTo("[]");
+    }
+
+    @Test
     void aCallThatAlwaysEndsItsProcessForNoKnownReasonIsNamedAndTriedEverMoreRarely() {
         send("crashes");
         runSeconds(400);

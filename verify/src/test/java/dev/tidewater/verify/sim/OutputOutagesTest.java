@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An output is out of reach for a while, or retention empties it. */
 class OutputOutagesTest extends StagedCounts {
@@ -132,6 +134,22 @@ class OutputOutagesTest extends StagedCounts {
             cluster.controllers().forEach(Machine::kill);
             searchesHang = false;
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 300, 600, 1_000, 1_400, 2_000})
+    void aWorkerThatJoinsAsTheLastOneQuitsTakesOver(int afterMillis) {
+        cluster.workers().getFirst().terminate(Duration.ofMinutes(3), _ -> {});
+        world.timeline().after(afterMillis * Timeline.MILLIS, () -> cluster.ensureWorkers(2));
+        for (int i = 0; i < 100; i++) {
+            send("key", "count");
+            world.timeline().runFor(50 * Timeline.MILLIS);
+        }
+        pass(15);
+
+        assertThat(cluster.workers().getFirst().alive()).isFalse();
+        assertRight(102);
+        assertThat(problems()).isEmpty();
     }
 
     private void stopUnderLoadAndStayDown(Runnable onExit) {

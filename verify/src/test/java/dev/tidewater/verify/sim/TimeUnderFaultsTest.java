@@ -541,6 +541,27 @@ class TimeUnderFaultsTest {
         assertThat(published).containsExactly("out ann");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {2_000, -2_000})
+    void aBrokersWrongClockDoesNotStopAWorkerThatRestarts(long skewMillis) {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        brokersSkewMillis = skewMillis;
+        send("ann", now());
+        runSeconds(2);
+        assertThat(published).containsExactly("out ann");
+
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        send("bob", now());
+        runSeconds(60);
+        List<String> whileItIsWrong = List.copyOf(published);
+
+        brokersSkewMillis = 0;
+        runSeconds(10);
+        assertThat(published).containsExactly("out ann", "out bob");
+        KnownBug.expectFailure("I2", "out bob", () -> assertThat(whileItIsWrong).contains("out bob"));
+    }
+
     private static Job firesAfter(long millis) {
         return source().onFailure(OnFailure.DEAD_LETTER)
                 .onTimer((key, _, context) -> context.emit(OUT, key, ""))

@@ -1,0 +1,95 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The leading controller cannot reach the broker of an output, though the workers and the standby can. */
+class CutOffLeaderTest extends StagedCounts {
+    private final List<Machine> cutOff = new ArrayList<>();
+    private boolean cutting;
+
+    @BeforeEach
+    void start() {
+        cluster.tap(this::cuttable);
+        startAndCountTwo();
+        pass(4);
+        cutting = true;
+    }
+
+    @Test
+    void aWorkerIsReplacedAllTheSame() {
+        restart(cluster.workers());
+        count(1);
+        pass(60);
+
+        assertThat(cutOff).hasSize(1);
+        assertRight(3);
+    }
+
+    @Test
+    void afterAnElectionInTheJournalTheStandbyReplacesIt() {
+        cluster.workers().forEach(Machine::kill);
+        cluster.kafka()
+                .partitions(Cluster.TOPICS.journal())
+                .forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+        cluster.workers().forEach(cluster::boot);
+        count(1);
+        pass(300);
+        assertThat(cluster.controllers()).hasSizeGreaterThan(cutOff.size());
+        List<Long> duringTheCut = counts();
+        assertThat(problems()).anyMatch(problem -> problem.contains("waits for counts-0"));
+
+        cutOff.forEach(Machine::kill);
+        pass(60);
+        assertRight(3);
+
+        KnownBug.expectFailure("I3", "3L", () -> assertThat(duringTheCut).isEqualTo(upTo(3)));
+    }
+
+    /** The first controller to ask for the output is the one that leads. */
+    @SuppressWarnings("unchecked")
+    private Ports cuttable(Machine machine, Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    boolean toOutput = cutting
+                            && arguments != null
+                            && arguments[0] instanceof Partition partition
+                            && partition.topic().equals(COUNTS.topic());
+                    if (toOutput && cutOff.isEmpty() && cluster.controllers().contains(machine)) {
+                        cutOff.add(machine);
+                    }
+                    if (!toOutput || !cutOff.contains(machine)) {
+                        return method.invoke(ports.log(), arguments);
+                    }
+                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                    ports.loop()
+                            .schedule(
+                                    Timeline.SECONDS,
+                                    () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+                    return null;
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+}
