@@ -175,7 +175,9 @@ class ExternalServicesIT {
             assertThat(s3.objects())
                     .hasSizeGreaterThan(1)
                     .filteredOn(name -> name.contains(id))
-                    .containsExactly("deleted-savepoint." + id);
+                    .satisfiesExactlyInAnyOrder(
+                            tombstone -> assertThat(tombstone).isEqualTo("deleted-savepoint." + id),
+                            note -> assertThat(note).matches("metering-[0-9a-f]+\\.stopped\\." + id));
 
             heir.kill("w1");
             heir.wipe("workers");

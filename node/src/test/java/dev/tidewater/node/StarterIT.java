@@ -129,7 +129,8 @@ class StarterIT {
     }
 
     private static List<Path> runs(Path store, String prefix) throws IOException {
-        try (Stream<Path> files = Files.walk(store)) {
+        // A walk would fail on a marker that the running job replaces just then.
+        try (Stream<Path> files = Files.list(store)) {
             return files.filter(file -> file.getFileName().toString().matches(prefix + ".*\\.run"))
                     .sorted()
                     .toList();

@@ -12,6 +12,7 @@ import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.control.storage.StageTrimmer;
 import dev.tidewater.engine.control.storage.StoreAudit;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -221,10 +222,10 @@ final class Collector {
                 .flatMap(root -> root.layers().stream())
                 .map(layer -> layer.run().name())
                 .collect(Collectors.toSet());
-        return names.stream()
+        Stream<String> runs = names.stream()
                 .filter(name -> !live.contains(name)
-                        && RunName.parse(name).filter(this::isSettled).isPresent())
-                .toList();
+                        && RunName.parse(name).filter(this::isSettled).isPresent());
+        return Stream.concat(runs, ControlCopies.outdatedAmong(names)).toList();
     }
 
     /** Whether its writer can no longer add it to a lineage. */

@@ -64,7 +64,12 @@ final class DiskWatch implements Disk {
 
     @Override
     public List<String> list() throws IOException {
-        return disk.list();
+        List<String> names = disk.list();
+        if (names.contains(PROBE)) {
+            // A process has ended in the middle of a probe, and the next one deletes the file.
+            refusedBytes.accumulateAndGet(1, Math::max);
+        }
+        return names;
     }
 
     private void probeIfInDoubt() {

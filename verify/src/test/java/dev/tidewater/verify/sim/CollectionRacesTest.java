@@ -7,6 +7,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
@@ -17,11 +18,13 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
+import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -95,6 +98,29 @@ class CollectionRacesTest {
         keepBusy(120);
 
         assertThat(hasJoined()).as("while the job is busy").isTrue();
+    }
+
+    @Test
+    void aCopyOfTheControlStateThatLandsLateIsDeleted() {
+        String latest = cluster.store().names().stream()
+                .filter(ControlCopies::isCopy)
+                .findAny()
+                .orElseThrow();
+        cluster.store().plant(latest.replaceFirst("[0-9]{19}$", "0".repeat(19)));
+        world.timeline().runFor(20 * Timeline.SECONDS);
+
+        assertThat(cluster.store().names()).filteredOn(ControlCopies::isCopy).containsExactly(latest);
+    }
+
+    @Test
+    void theProbeOfADiskThatACrashLeftBehindIsDeleted() throws IOException {
+        Machine worker = cluster.workers().getLast();
+        worker.disk().write("probe", 0, new byte[1], 1);
+        worker.kill();
+        cluster.boot(worker);
+        world.timeline().runFor(20 * Timeline.SECONDS);
+
+        assertThat(worker.disk().list()).doesNotContain("probe");
     }
 
     private boolean hasJoined() {

@@ -10,10 +10,13 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.savepoint.OneFile;
 import dev.tidewater.engine.wire.WireFormat;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * Keeps a recent copy of the control state in the store, for {@link ControlRecovery}. No decision waits for it. It is made only
@@ -54,6 +57,14 @@ public final class ControlCopies {
 
     public static boolean isCopy(String name) {
         return name.contains(prefixOf(""));
+    }
+
+    /** Of one job's objects. An upload that timed out can land after its successor has deleted the older copies. */
+    public static Stream<String> outdatedAmong(Set<String> names) {
+        return names.stream()
+                .filter(ControlCopies::isCopy)
+                .sorted(Comparator.reverseOrder())
+                .skip(1);
     }
 
     private static String prefixOf(String instance) {
