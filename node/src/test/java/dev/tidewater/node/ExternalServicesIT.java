@@ -173,7 +173,7 @@ class ExternalServicesIT {
                     .until(() -> savepoints.find(id).usedBy().isEmpty());
             inStore("delete", id).succeeds();
             assertThat(s3.objects())
-                    .hasSizeGreaterThan(1)
+                    .hasSizeGreaterThan(2)
                     .filteredOn(name -> name.contains(id))
                     .satisfiesExactlyInAnyOrder(
                             tombstone -> assertThat(tombstone).isEqualTo("deleted-savepoint." + id),
