@@ -169,3 +169,4 @@ The last three came of a full run of the tests, which they had failed. Somebody 
 | The planted bug `let-a-waiting-timer-see-the-clock-go-back` is hunted in the new job `JITTERY_ALARMS` | Since the fix of K3 the brokers' time overrules a large step of a clock, so 2,000 seeds of `ALARMS` missed it. No existing seed has changed. |
 | The planted bug `start-empty-after-a-lost-control-log` removes two refusals | The fix of K13 added a second, which hid the loss of the first. |
 | `StaleDiskIT` throttles its lagging replica at the leader too | That replica once caught up, so the set-up never reached the state to be tested. We think that it fetched before it had applied its own limit. No assertion or time limit has changed. |
+| The planted bugs `restore-a-working-set-before-spans-arrive` and `restore-a-working-set-without-the-entries-above-it` are hunted in the new job `WORKING_SETS` | Few seeds of `LEDGER` restore a saved working set, so in 2,000 of them `ExactlyOnceChecker` missed the first. In 50 seeds of the new job it catches them 11 and 7 times, and other checkers catch them first in most of the rest. The edits, the checker and the existing seeds have not changed. |

@@ -20,8 +20,10 @@ import dev.tidewater.verify.sim.clients.LedgerSenders;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.clients.Readers;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Move;
+import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.faults.LongAbsence;
 import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.faults.SlowKafka;
@@ -40,7 +42,13 @@ import org.slf4j.LoggerFactory;
 final class LedgerSimulation extends Simulation {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerSimulation.class);
 
-    private final boolean onlyOutputs;
+    private enum Story {
+        WHOLE,
+        OUTPUTS,
+        WORKING_SETS
+    }
+
+    private final Story story;
     private final Cluster cluster;
     private final LedgerOracle oracle = new LedgerOracle();
     private final LedgerSenders senders;
@@ -60,17 +68,22 @@ final class LedgerSimulation extends Simulation {
     private final RequestChecker requests = new RequestChecker(world.coverage(), scenario::isIn);
 
     LedgerSimulation(long seed) {
-        this(seed, false);
+        this(seed, Story.WHOLE);
     }
 
     /** Goes straight to the {@link OutputTrial}, which few seeds of the whole story reach. */
     static LedgerSimulation ofOutputs(long seed) {
-        return new LedgerSimulation(seed, true);
+        return new LedgerSimulation(seed, Story.OUTPUTS);
     }
 
-    private LedgerSimulation(long seed, boolean onlyOutputs) {
-        super(seed);
-        this.onlyOutputs = onlyOutputs;
+    /** Goes straight to failovers that restore a saved working set, which few seeds of the whole story have. */
+    static LedgerSimulation ofWorkingSets(long seed) {
+        return new LedgerSimulation(seed, Story.WORKING_SETS);
+    }
+
+    private LedgerSimulation(long seed, Story story) {
+        super(seed, story == Story.WORKING_SETS ? Scenario::drawWithWorkingSets : Scenario::draw);
+        this.story = story;
         cluster = new Cluster(world, scenario);
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         nemesis = new Nemesis(world, scenario, cluster);
@@ -90,10 +103,14 @@ final class LedgerSimulation extends Simulation {
 
     @Override
     void play() {
-        if (onlyOutputs) {
-            playOnlyOutputs();
-            return;
+        switch (story) {
+            case WHOLE -> playWhole();
+            case OUTPUTS -> playOnlyOutputs();
+            case WORKING_SETS -> playOnlyFailovers();
         }
+    }
+
+    private void playWhole() {
         storm(scenario.stormNanos());
         calm();
         blackout();
@@ -120,6 +137,21 @@ final class LedgerSimulation extends Simulation {
         health.expectTrouble();
         settleAndAudit();
         harmOutputs();
+    }
+
+    /** Kafka is far away, so a new owner has its runs well before the spans that it must read from a journal. */
+    private void playOnlyFailovers() {
+        Runnable cure = world.weather()
+                .slowness()
+                .moveBrokersAway(world.dice().uniform(10 * Timeline.MILLIS, 60 * Timeline.MILLIS));
+        storm(0);
+        while (timeline().now() < scenario.stormNanos()) {
+            timeline().runFor(world.dice().uniform(3 * Timeline.SECONDS, 5 * Timeline.SECONDS));
+            nemesis.strikeNow(Fault.KILL_ALL_WORKERS);
+        }
+        timeline().runFor(3 * Timeline.SECONDS);
+        cure.run();
+        calm();
     }
 
     private void onMove(Move move) {

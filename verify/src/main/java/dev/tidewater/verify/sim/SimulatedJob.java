@@ -9,6 +9,8 @@ enum SimulatedJob {
     LEDGER(LedgerSimulation::new),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
+    /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */
+    WORKING_SETS(LedgerSimulation::ofWorkingSets),
     /** Four stages, with timers, windows and re-keying. */
     ALARMS(AlarmSimulation::new),
     /** The same on workers whose clocks keep stepping back, each time by too little for the brokers' time to overrule them. */

@@ -4,6 +4,7 @@ import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
+import java.util.function.Function;
 
 /** One seed's run of some job. The order in which its parts are made is part of what the seed means, since many fork the dice. */
 abstract class Simulation {
@@ -12,9 +13,13 @@ abstract class Simulation {
     final World world;
 
     Simulation(long seed) {
+        this(seed, Scenario::draw);
+    }
+
+    Simulation(long seed, Function<Dice, Scenario> draw) {
         Dice dice = new Dice(seed).fork();
         this.seed = seed;
-        this.scenario = Scenario.draw(dice.fork());
+        this.scenario = draw.apply(dice.fork());
         this.world = World.create(dice);
     }
 

@@ -133,6 +133,15 @@ class SimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void aRestoredWorkingSetHoldsEveryCommittedWrite() {
+        Campaign campaign = Campaign.run(SimulatedJob.WORKING_SETS, 1, 50, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
     /** So that a trap cannot lose its counter unnoticed. */
     private static List<String> countersOfTheTraps() throws IOException {
         List<String> counters = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()

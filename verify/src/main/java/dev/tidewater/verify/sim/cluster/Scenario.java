@@ -81,6 +81,47 @@ public record Scenario(
                 oddity >= 8);
     }
 
+    /** A few keys read a little of their large maps, and snapshots are frequent, so working sets are worth saving and restoring. */
+    public static Scenario drawWithWorkingSets(Dice dice) {
+        Settings settings = new Settings(
+                Duration.ofMillis(dice.spread(20, 80)),
+                Settings.DEFAULTS.commitBytes(),
+                500_000,
+                dice.spread(30_000, 60_000),
+                Duration.ofMillis(dice.spread(300, 600)),
+                (int) dice.spread(256, 2_048),
+                (int) dice.spread(1_024, 16_384),
+                0,
+                Duration.ofSeconds(5),
+                Duration.ofMillis(dice.spread(600, 1_000)),
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(12));
+        return new Scenario(
+                1,
+                1,
+                1,
+                dice.between(0, 1),
+                1,
+                settings,
+                2500 * MILLIS,
+                Partitioner.MURMUR2,
+                OnFailure.DEAD_LETTER,
+                dice.between(15, 40),
+                1,
+                dice.between(150, 400),
+                2_000,
+                List.of(LedgerEvent.Kind.FILL, LedgerEvent.Kind.PUT, LedgerEvent.Kind.GET, LedgerEvent.Kind.SCAN),
+                15 * SECONDS,
+                List.of(Order.TRIM_INPUT),
+                3 * SECONDS,
+                List.of(Fault.KILL),
+                10 * SECONDS,
+                0,
+                0,
+                0,
+                false);
+    }
+
     /** The shipped settings, a partition for each worker at the peak, and no fault or order of its own. */
     public static Scenario ofFleet(int peak) {
         return ofFleet(peak, Settings.DEFAULTS);
