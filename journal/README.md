@@ -230,6 +230,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [E1](bug-E1-no-collection-while-a-savepoint-waits.md). Nothing was collected while a savepoint waited for its cut
 - [G8](bug-G8-second-loss-of-an-output.md). An output's second, deeper loss went unnoticed
 - [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
+- [I6](bug-I6-files-that-nobody-deleted.md). A disk's probe, and late copies of the control state, were never deleted
 - [J1](bug-J1-sorted-sets-broke-sound-types.md). Sorting sets in JSON broke sound types
 - [J2](bug-J2-fingerprint-needs-a-hash.md). A flow with two branches failed on records with no usable hash
 - [M1](bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
@@ -265,6 +266,10 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [L11](bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
 - [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
 - [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
+- [E6](bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
+- [E7](bug-E7-replace-journal-drops-receipts.md). After `replace-journal`, an output's loss of earlier results goes unseen
+- [E8](bug-E8-partial-old-file-is-overwritten.md). An old file with only part of a range is overwritten from a damaged store
+- [I4](bug-I4-slow-disks-close-brokers.md). Slow disks keep a cluster of `tidewater broker` from serving
 - [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
 - [Q8](bug-Q8-replica-under-a-running-worker.md). An exact replica of the store passes for it under a running worker
 - [U4](bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
@@ -276,7 +281,14 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
 - [K47](bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
 - [K22](bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
+- [E10](bug-E10-directories-above-a-cluster.md). The directories above a local cluster's are not checked
+- [E11](bug-E11-cluster-record-is-readable.md). Other users can read `cluster.json` in a directory that was open already
+- [E5](bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
+- [E9](bug-E9-deletions-above-a-working-set.md). Deletions above a saved working set are not merged away within a day
 - [H2](bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stays good for too long if a node and the journal's broker share a wrong clock
+- [I2](bug-I2-brokers-clock-blocks-a-new-worker.md). One broker's wrong clock stops a job with a time to live once a worker restarts
+- [I3](bug-I3-leader-cut-from-an-output.md). A failover waits while the leading controller is cut off from an output's broker
+- [I5](bug-I5-lease-awaits-a-lost-tail.md). A broker whose copy of the quorum's log lost a long tail serves nobody for a while
 - [Y4](bug-Y4-worker-cut-from-its-input.md). A worker that alone cannot read its input keeps its ranges
 - [K60](bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
 - [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
