@@ -1,12 +1,16 @@
 # K63. Failed fault runs that have no explanation
 
-**Open.** Rank check, weak check. Five runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
+**Open.** Rank check, weak check. Seven runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
 
 ## How it showed
 - At `40240f7`, [the store's files had not levelled off](shop-failures.md) (P7) in seed 6.
 - At `c7c3d43`, [378 results were late](shop-failures.md) in seed 5.
 - [Seed 784039](warm-up-on-real-input.md) caught up too late.
 - At `6bfbb9f`, seeds 7310001 (`--operations`) and 7310003 (`--disasters --tls`) had not caught up 120 s after a storm of four minutes. Both were working through a backlog, on four cores, and caught up with every answer right once the load had stopped.
+
+At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-checks.md#runs-of-tidewater-chaos) on crowded cores. Their stores were too large at rest, which the fix of K20 may have mended. They have not been run since.
+
+`WarmUpTest.inputThatComesLateReachesEveryStageAndItsTimersButNoService` timed out three times at a load average of about 200. The warm-up's threads have the lowest priority, so we think that they starved. It takes about 25 s otherwise.
 
 [The long runs](long-runs.md) also have a store that was still growing by 21%, and four reads of runs that were missing.
 

@@ -160,9 +160,11 @@ This reader wrote none of those 26 commits. It read their net change: every chan
 
 ## The changes that came with the fixes after `6bfbb9f`
 Somebody who did not write them has read them, area by area: [brokers](changed-tests-brokers.md), [calls](changed-tests-calls.md), [input](changed-tests-input.md), [later](changed-tests-later.md), [members](changed-tests-members.md), [outputs](changed-tests-outputs.md), [savepoints](changed-tests-savepoints.md), [store](changed-tests-store.md), [tails](changed-tests-tails.md), [time](changed-tests-time.md), [upgrades](changed-tests-upgrades.md).
-Those after `9d58f61` are in [the second wave](changed-tests-second-wave.md).
+Those after `9d58f61` are in [the second wave](changed-tests-second-wave.md). Two more followed failures in a full run, and a second reader found both as strict.
+`ExternalServicesIT` expects the note of a stop beside a savepoint's tombstone. `StarterIT` lists the store instead of walking it, since a walk failed when the job replaced its marker.
+The hunt in `WORKING_SETS`, below, has had a second reader too, and is as strict.
 
-The last three came of a full run of the tests, which they had failed. Somebody who did not write them read them too, and found each as strict:
+These came of full runs of the tests, which they had failed. Somebody who did not write them read them too, and found each as strict:
 
 | change | why |
 | --- | --- |

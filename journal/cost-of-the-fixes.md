@@ -34,4 +34,22 @@ A start from a cold cache was five to seven times slower. There every event wait
 
 **A rescale still keeps its 500 ms on this load, and a start from a cold cache takes about half as long again.** The kill was not measured again after that change.
 
+## The fixes after `9d58f61`
+The same machine and load, with `--steady 12s --window 12s --tail 4s` on `grow-shrink-kill`. Every answer was right.
+
+| | `9d58f61` | `524a827` |
+| --- | --- | --- |
+| p99 added by the worse rescale, ms | 25, 34, 29 | 9, 28, 19 |
+| steady p99, ms | 40, 50, 43 | 51, 45, 59 |
+| longest wait after a kill, ms | 464, 489, 575 | 962, 847, 872 |
+| longest wait in the first seconds, from a cold cache, ms | 779, 673, 907 | 872, 979, 1,753 |
+| workers' cores while steady | 3.2, 3.7, 3.1 | 5.5, 5.4, 5.5 |
+| workers' cores in the grow | 3.8, 3.4, 3.3 | 4.4, 4.0, 4.5 |
+
+The host held the processors back for 92 processor-seconds in the last new run, and for 14 at most in the others.
+
+**A rescale still keeps its 500 ms. A failover takes about 0.4 s longer, and the workers use more processor time**: about a quarter more in a move, and two thirds more in the 12 s that follow the start.
+We have traced neither. The failover now [asks every output partition](bug-K12-lost-journal-tail.md) what it has, which by itself took 0.5 to 1.0 s with 320 partitions on a crowded machine.
+
+## Not measured
 We have not measured throughput, billing runs, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.

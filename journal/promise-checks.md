@@ -44,6 +44,12 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `504c9d45` | 9305 | `frozen-through-replace` | Passed. |
 | `504c9d45` | 9306 | `empty-voter` | Passed. |
 | `504c9d45` | 9307 | `forgotten-producer` | Passed. |
+| `2486b8e7` | 9301 | 300 | Passed, with 401,565 events and 62 faults, on ten cores of a quiet machine. It was the check in its first form, whose job has no warm-up, so it does not explain that seed's failure above. The worst second of the grow had a p99 of 237 ms, against 73 when steady. |
+| `047e970f` | 9304 | `old-voter` | Passed, now that E4 is fixed. |
+| `047e970f` | 9322 | `empty-voter` | Passed. |
+| `047e970f` | 9323 | `forgotten-after-a-cut` | Passed. |
+| `047e970f` | 9324 | `forgotten-producer` | Passed. |
+| `047e970f` | 9325 | `frozen-through-replace` | **Incomplete.** The trap missed, since no worker was given the partition of the new journal that it waited on. In those 400 s the brokers used four cores, which the trap's polling may or may not explain. |
 | with the last fix of K3 | 4801 | `trials=wrong-clock-at-start` | Passed, with `RATE=200` on three cores, 21,304 events and both wrong clocks. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
@@ -63,6 +69,7 @@ Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6
 | `6bfbb9f` | 9227 | `backlog` | **Failed** PR16 and PR41: it could not read one of the batches. |
 | `504c9d45` | 9302 | all, with a storm of 30 s | **Failed** PR26: a view that is too large got only 503 ([E5](bug-E5-large-view-times-out.md)). Every answer was right, for 154,744 events and 42 faults, and neither E2 nor E3 showed. |
 | `504c9d45` | 9308 | `wrong-clock-at-start` | **Failed** PR36 and PR48: 125 calls saw state that had expired, which is what was then left of K3. No timer fired early. A second start of this seed, made by mistake, was ended after a minute. |
+| `047e970f` | 9321 | all, with a storm of 30 s | Passed, with 124,024 events and 43 faults, beside a full run of the tests. |
 | `504c9d45` | 9312 | `large-reads` | **Failed** PR26 in the same way as seed 9302. It was run to record the errors' text. |
 
 ## Runs of `tidewater chaos`

@@ -105,9 +105,15 @@ final class Routes {
         asking = true;
         doubted = false;
         askedMillis = now;
-        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.copyOf(topics), false);
+        List<String> asked = List.copyOf(topics);
+        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(asked, false);
         connections.send(
-                brokers.any(), Lane.QUERY, request, METADATA_TIMEOUT_MILLIS, MetadataResponse.class, this::learn);
+                brokers.any(),
+                Lane.QUERY,
+                request,
+                METADATA_TIMEOUT_MILLIS,
+                MetadataResponse.class,
+                result -> learn(asked, result));
     }
 
     private void watch() {
@@ -140,7 +146,7 @@ final class Routes {
                 });
     }
 
-    private void learn(Result<MetadataResponse> result) {
+    private void learn(List<String> asked, Result<MetadataResponse> result) {
         asking = false;
         if (result instanceof Result.Ok<MetadataResponse>(MetadataResponse response)) {
             members = brokers.update(response.data());
@@ -158,7 +164,10 @@ final class Routes {
                                 leader.serves(waiter.partition())
                                         ? Result.ok(leader)
                                         : waiter.partition().recreatedAs(Leader.idOf(leader.topicId())));
-            } else if (timers.nowMillis() < waiter.deadlineMillis()) {
+            } else if (timers.nowMillis() < waiter.deadlineMillis()
+                    || (result instanceof Result.Ok
+                            && !asked.contains(waiter.partition().topic()))) {
+                // An answer to a question from before its topic was known says nothing about that, however late it is.
                 waiters.add(waiter);
             } else {
                 waiter.then().accept(Answers.derive(result, response -> whyNone(waiter.partition(), response)));

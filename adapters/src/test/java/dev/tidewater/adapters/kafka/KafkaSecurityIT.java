@@ -192,6 +192,19 @@ class KafkaSecurityIT {
         }
     }
 
+    /** By then the client has asked about no topic at all, and that answer takes longer than a leader is waited for. */
+    @Test
+    void soDoesItIfTheAppendComesDuringTheHandshake() throws Exception {
+        Partition control =
+                new Partition(createTopics(withCertificate(identity)).control(), 0);
+        link.setRoundTrip(Duration.ofMillis(600));
+        try (KafkaLog log = KafkaLog.connect(atADistance(), Runnable::run)) {
+            Thread.sleep(600);
+
+            assertThat(slowAppend(log, control)).isEqualTo(Result.ok(0L));
+        }
+    }
+
     @Test
     void aSilentBrokerFailsAnAppendInSecondsAndALateOneIsThenWaitedFor() throws Exception {
         Partition control =
