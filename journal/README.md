@@ -231,6 +231,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [G8](bug-G8-second-loss-of-an-output.md). An output's second, deeper loss went unnoticed
 - [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
 - [I6](bug-I6-files-that-nobody-deleted.md). A disk's probe, and late copies of the control state, were never deleted
+- [I7](bug-I7-no-leader-from-an-earlier-question.md). A first call to a distant broker could fail with "no leader"
 - [J1](bug-J1-sorted-sets-broke-sound-types.md). Sorting sets in JSON broke sound types
 - [J2](bug-J2-fingerprint-needs-a-hash.md). A flow with two branches failed on records with no usable hash
 - [M1](bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
