@@ -1,6 +1,6 @@
 # E8. An old file with only part of a range is overwritten from a damaged store
 
-**Open.** Rank 2, lost data. If a run is damaged in the store, and a restarted worker that has the last good copy of that part is given a wider range, it overwrites its copy, and the range blocks. Keep versions or backups of the store, and do not restart workers while `status` names a damaged run.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 It was noted in an attack on [K5](bug-K5-damage-in-the-store-goes-unseen.md), and then staged with `RunCopy` alone. A disk had a sound copy of half a run, and the store's copy of that half was damaged. After the next term had fetched the whole run, the disk's half was damaged too.
@@ -9,7 +9,10 @@ It was noted in an attack on [K5](bug-K5-damage-in-the-store-goes-unseen.md), an
 `RunCopy.tryLeftover` keeps an old file only if it has the whole layer intact. Otherwise it fetches every piece, and writes each without checking its blocks.
 
 ## Fix
-Nothing has been tried yet. Check the old file segment by segment, and fetch only those that fail.
+Whenever the disk may have some of a run, `RunGaps` goes through that file block by block, and only the blocks that are missing or fail their checksums are fetched.
+That also covers a file of the same term, such as the half that a worker has when it takes over the other half. Two copies that are damaged in different blocks now make a good one, which the worker then uploads.
+
+What it cost: such a file is read once before the copy begins, and less is fetched. A block can only be found through its segment's index, so a segment whose index is damaged on the disk is fetched whole.
 
 ## Test
-`RunCopyTest.theGoodPartOfAnOldFileIsNotOverwrittenFromADamagedStore` is expected to fail.
+`RunCopyTest.theGoodPartOfAnOldFileIsNotOverwrittenFromADamagedStore` was expected to fail, and passes. `twoCopiesThatAreDamagedInDifferentBlocksMakeAGoodOne` is new.

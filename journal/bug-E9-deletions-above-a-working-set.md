@@ -1,6 +1,6 @@
 # E9. Deletions above a saved working set are not merged away within a day
 
-**Open.** Rank 3, broken promise. In a quiet range with large maps or lists, a few deleted entries can keep their bytes in the store for longer than a day. If they must be gone by a date, export the state, import it, and start a new job from that.
+**Fixed.** Rank 3, broken promise.
 
 ## How it showed
 It was noted in an attack on [K20](bug-K20-deleted-state-keeps-its-space.md), and then staged with `Merges` alone. Two days after a deletion no merge had begun. Without a working set beneath the deletion, one had.
@@ -9,7 +9,10 @@ It was noted in an attack on [K20](bug-K20-deleted-state-keeps-its-space.md), an
 No merge may cross a working set, which could bring the deleted entry back. `WorkingSetSaver.isStale` moves it up only after enough writes or loads, and never for its age.
 
 ## Fix
-Nothing has been tried yet. Call a working set stale once a deletion above it is overdue.
+Once a deletion above a working set is overdue, `Merges` drops that working set, which is only a copy and may itself have the deleted entry, and merges all the layers. `WorkingSetSaver` then saves a new one.
+A merge now restarts the day only if it took in every layer with deletions. Before, any merge of the oldest layers did.
+
+What it cost: once a day, a range that deletes entries has no saved working set for 15 to 45 s at the default `snapshot-age`. A failover in that time reads its pages from the store one by one.
 
 ## Test
-`LineageTest.aDeletionAboveASavedWorkingSetIsMergedAwayAfterADay` is expected to fail. It runs only the merges, so a fix in `WorkingSetSaver` must move it to the simulator.
+`LineageTest.aDeletionAboveASavedWorkingSetIsMergedAwayAfterADay` was expected to fail, and passes.

@@ -22,4 +22,4 @@ The first reproduction, run again, had 1 MB in the store and on the disk two min
 
 ## Attacked
 A build that merged every deletion away after two seconds, and that failed if a merge to the bottom kept one, passed 150 seeds of each of `LEDGER`, `ALARMS`, `SAVED_LEDGER` and `STOPPED_ALARMS`, with over 5,000 such merges.
-No deleted state came back, under splits, joins and savepoints. But deletions of entries that lie above a saved working set wait for the next working set, even past the day ([E9](bug-E9-deletions-above-a-working-set.md)).
+No deleted state came back, under splits, joins and savepoints. But deletions of entries that lie above a saved working set waited for the next working set, even past the day ([E9](bug-E9-deletions-above-a-working-set.md), now fixed).

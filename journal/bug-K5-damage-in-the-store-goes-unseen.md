@@ -27,5 +27,5 @@ The first reproduction, run again, kept its good copy and gave all 400 results. 
 ## Attacked
 A start from a damaged savepoint stopped half way ([Q5](bug-Q5-job-started-from-a-damaged-savepoint.md)), and one failed write dropped a worker's old files ([Q6](bug-Q6-one-failed-write-dropped-old-files.md)).
 A disk that stays full does give its old files up. By reading, another job's file cannot pass for a run: names have a random instance or attempt, even under an import's own `--id`, and checksums cover the name.
-An old file that has only some of the keys that a range now needs is fetched again whole, so damage in the store can still overwrite its good part ([E8](bug-E8-partial-old-file-is-overwritten.md)).
+An old file that has only some of the keys that a range now needs was fetched again whole, so damage in the store could overwrite its good part ([E8](bug-E8-partial-old-file-is-overwritten.md), now fixed).
 The planted bugs `never-rewrite-a-lost-run` and `delete-old-files-at-a-restart` are still caught.

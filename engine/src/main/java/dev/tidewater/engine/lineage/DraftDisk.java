@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class DraftDisk implements Disk {
     private final Pace pace;
     private final Map<String, Checked> drafts = Collections.synchronizedMap(new HashMap<>());
 
+    private final Set<String> written = ConcurrentHashMap.newKeySet();
     private final AtomicLong refusals = new AtomicLong();
 
     DraftDisk(Disk disk, Pace pace) {
@@ -56,12 +59,18 @@ final class DraftDisk implements Disk {
         if (file != null) {
             file.remember(new Piece(position, length, checksum(bytes, length)));
         }
+        written.add(name);
         try {
             disk.write(name, position, bytes, length);
         } catch (IOException e) {
             refusals.incrementAndGet();
             throw e;
         }
+    }
+
+    /** Whether this term has written to a file, and not deleted it since. */
+    boolean hasWritten(String name) {
+        return written.contains(name);
     }
 
     /** How many writes have failed, as on a full disk. */
@@ -72,6 +81,7 @@ final class DraftDisk implements Disk {
     @Override
     public void delete(String name) throws IOException {
         disk.delete(name);
+        written.remove(name);
     }
 
     @Override

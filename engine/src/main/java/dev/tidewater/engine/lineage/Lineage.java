@@ -54,6 +54,8 @@ public final class Lineage {
     /** While a working set is being saved: the layers that have been added since that began, and will lie above it. */
     private @Nullable List<Layer> aboveNextWorkingSet;
 
+    private boolean wantsWorkingSet;
+
     public Lineage(Checkpoint start, Admission admission, RunShelf shelf) {
         this.epoch = start.epoch();
         this.slice = start.range().slice();
@@ -90,6 +92,17 @@ public final class Lineage {
     /** Fixes the place of the next working set: above all that the lineage has now. */
     public void reserveWorkingSet() {
         aboveNextWorkingSet = new ArrayList<>();
+        wantsWorkingSet = false;
+    }
+
+    /** Whether its working set was dropped only to let a merge pass. */
+    public boolean wantsWorkingSet() {
+        return wantsWorkingSet;
+    }
+
+    void renewWorkingSet() {
+        dropWorkingSets();
+        wantsWorkingSet = true;
     }
 
     public void releaseWorkingSet() {

@@ -39,7 +39,7 @@ final class Merges {
     private final BooleanSupplier frozen;
     private final Runnable onMerged;
 
-    /** When there last were no deletions, or a merge dropped them. */
+    /** When there last were no deletions, or a merge began that dropped them all. */
     private long cleanNanos;
 
     private boolean shortIsRunning;
@@ -107,13 +107,28 @@ final class Merges {
     }
 
     private Optional<MergePolicy.Choice> toReclaim(List<Layer> layers) {
-        if (layers.stream().allMatch(layer -> layer.run().deletions() == 0)) {
+        if (layers.stream().noneMatch(Merges::hasDeletions)) {
             cleanNanos = loop.nanos();
             return Optional.empty();
         }
         boolean overdue = loop.nanos() - cleanNanos > LONGEST_DELETION.toNanos();
+        if (overdue && family == Family.ENTRIES && isWorkingSetInTheWay(layers)) {
+            lineage.renewWorkingSet();
+        }
         return MergePolicy.chooseForDeletions(layers, shelf.files()::isLocal, this::mayJoinNewer, overdue)
                 .filter(choice -> lineage.hasNothingBeneath(layers.subList(choice.from(), choice.until())));
+    }
+
+    /** No merge crosses a working set, which may also have the deleted entries itself. */
+    private boolean isWorkingSetInTheWay(List<Layer> layers) {
+        return lineage.entriesAboveWorkingSet().stream().anyMatch(Merges::hasDeletions)
+                && layers.stream().allMatch(shelf.files()::isLocal)
+                && MergePolicy.chooseForDeletions(layers, _ -> true, _ -> true, true)
+                        .isPresent();
+    }
+
+    private static boolean hasDeletions(Layer layer) {
+        return layer.run().deletions() > 0;
     }
 
     /** Reads have become dear and processing will soon wait, so the merge must not give way to other work any more. */
@@ -128,6 +143,9 @@ final class Merges {
     private void merge(MergePolicy.Choice choice) {
         List<Layer> inputs = lineage.layers(family).subList(choice.from(), choice.until());
         boolean nothingBeneath = lineage.hasNothingBeneath(inputs);
+        boolean dropsAll = nothingBeneath
+                && lineage.layers(family).stream().filter(Merges::hasDeletions).allMatch(inputs::contains);
+        long startNanos = loop.nanos();
         boolean isLong =
                 inLongMerge.isEmpty() && inputs.stream().mapToLong(Layer::bytes).sum() >= longBytes;
         Runnable ended = isLong ? () -> inLongMerge = List.of() : () -> shortIsRunning = false;
@@ -143,8 +161,8 @@ final class Merges {
                         () -> !frozen.getAsBoolean())
                 .onSaved(run -> {
                     ended.run();
-                    if (nothingBeneath) {
-                        cleanNanos = loop.nanos();
+                    if (dropsAll) {
+                        cleanNanos = startNanos;
                     }
                     lineage.mergeSaved(inputs, run);
                     onMerged.run();

@@ -100,6 +100,11 @@ public final class RunShelf {
         return leftovers;
     }
 
+    /** Whether the disk may have some part of a run, from this term or an earlier one. */
+    public boolean mayHave(String name) {
+        return leftovers.contains(name) || disk.hasWritten(name);
+    }
+
     /** Writes a piece of a run that is being copied here. It blocks. */
     public void write(String name, long position, byte[] bytes) throws IOException {
         disk.write(name, position, bytes, bytes.length);

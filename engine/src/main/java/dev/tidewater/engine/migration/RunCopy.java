@@ -11,9 +11,9 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.run.RunCheck;
 import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.run.RunFiles.Extent;
+import dev.tidewater.engine.run.RunGaps;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * Copies to this disk the runs of a lineage that it lacks, values first and newest first, and of each only the pieces that the range
- * needs. Every piece comes from an earlier owner if one will give it, and from the store if not, unless an earlier term has left the layer here intact. The same work replaces
+ * needs. Every piece comes from an earlier owner if one will give it, and from the store if not, unless the disk has it intact already. The same work replaces
  * a local file that has turned out to be damaged.
  */
 final class RunCopy {
@@ -43,7 +43,7 @@ final class RunCopy {
     /** A request to the store costs about as much as a chunk's bytes do. */
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
 
-    private static final int STEPS_PER_TASK = 16;
+    private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
 
     private final Facilities facilities;
     private final Sources sources;
@@ -158,6 +158,7 @@ final class RunCopy {
         private final Deque<Extent> toCopy = new ArrayDeque<>();
         private int inFlight;
         private long copiedBytes;
+        private boolean lacksRoot;
         private boolean ended;
 
         LayerCopy(Layer layer) {
@@ -167,32 +168,56 @@ final class RunCopy {
 
         void start() {
             facilities.shelf().hold(name);
-            if (facilities.shelf().leftovers().contains(name) && !copied.contains(layer)) {
-                tryLeftover(new RunCheck(layer, facilities.ports().disk()::read));
+            if (facilities.shelf().mayHave(name)) {
+                fillGaps();
             } else {
-                fetch();
+                int chunkBytes = chunkBytes();
+                copy(RunFiles.rootOf(layer.run()), bytes -> RunFiles.extentsOf(layer, bytes, chunkBytes));
             }
         }
 
-        /** An earlier term's file may be the last good copy, which no other must be written over. */
-        private void tryLeftover(RunCheck check) {
-            Tasks.Task<Boolean> task = () -> {
-                for (int step = 0; step < STEPS_PER_TASK && !check.isDone(); step++) {
-                    if (check.step().isPresent()) {
-                        return false;
-                    }
-                }
-                return true;
-            };
+        /** What is on the disk may be the last good copy of its part, so only what fails its checksums is written over. */
+        private void fillGaps() {
+            int chunkBytes = chunkBytes();
+            inspect(
+                    () -> RunGaps.open(layer, facilities.ports().disk()::read, chunkBytes)
+                            .map(this::advance),
+                    gaps -> gaps.ifPresentOrElse(this::fill, this::copyRoot));
+        }
+
+        private void copyRoot() {
+            lacksRoot = true;
+            int chunkBytes = chunkBytes();
+            copy(RunFiles.rootOf(layer.run()), bytes -> {
+                // This fails if the root is damaged.
+                var _ = RunFiles.extentsOf(layer, bytes, chunkBytes);
+                return List.of();
+            });
+        }
+
+        private RunGaps advance(RunGaps gaps) {
+            gaps.advance(CHECKED_BYTES_PER_TASK);
+            return gaps;
+        }
+
+        private void fill(RunGaps gaps) {
+            if (gaps.isDone()) {
+                toCopy.addAll(gaps.found());
+                copyMore();
+            } else {
+                inspect(() -> advance(gaps), this::fill);
+            }
+        }
+
+        private <T> void inspect(Tasks.Task<T> task, Consumer<T> then) {
             facilities.ports().tasks().submit(kindOfTask(), task, result -> {
                 if (ended || !isInLineage(layer)) {
                     end();
-                } else if (!result.equals(new Result.Ok<>(true))) {
-                    fetch();
-                } else if (check.isDone()) {
-                    finish();
-                } else {
-                    tryLeftover(check);
+                    return;
+                }
+                switch (result) {
+                    case Result.Ok<T>(T value) -> then.accept(value);
+                    case Result.Failed<T> failed -> backoff.retry(failed.detail(), this::fillGaps);
                 }
             });
         }
@@ -201,11 +226,8 @@ final class RunCopy {
             return facilities.pacer().isHurried(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         }
 
-        private void fetch() {
-            Extent root = RunFiles.rootOf(layer.run());
-            int chunkBytes =
-                    facilities.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
-            copy(root, bytes -> RunFiles.extentsOf(layer, bytes, chunkBytes));
+        private int chunkBytes() {
+            return facilities.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
         }
 
         void end() {
@@ -321,6 +343,15 @@ final class RunCopy {
             copiedBytes += piece.length();
             facilities.tally().movedBytes += piece.length();
             toCopy.addAll(more);
+            if (lacksRoot) {
+                lacksRoot = false;
+                fillGaps();
+            } else {
+                copyMore();
+            }
+        }
+
+        private void copyMore() {
             int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
                 copy(toCopy.removeFirst(), bytes -> List.of());

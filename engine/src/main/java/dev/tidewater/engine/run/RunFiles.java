@@ -205,9 +205,12 @@ public final class RunFiles {
             throw new IOException("a copy of the root of run " + layer.run().name() + " is bad: " + e.getMessage(), e);
         }
         Parts needed = segments.partsOf(layer.slice());
-        long end = segments.position(needed.until());
+        return cut(segments.position(needed.from()), segments.position(needed.until()), chunkBytes);
+    }
+
+    static List<Extent> cut(long start, long end, int chunkBytes) {
         List<Extent> pieces = new ArrayList<>();
-        long position = segments.position(needed.from());
+        long position = start;
         while (position < end) {
             int length = (int) Math.min(chunkBytes - position % chunkBytes, end - position);
             pieces.add(new Extent(position, length));

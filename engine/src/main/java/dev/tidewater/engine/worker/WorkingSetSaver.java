@@ -95,6 +95,7 @@ final class WorkingSetSaver {
         long newerBytes =
                 files.isEmpty() ? entriesBytes - before.entriesBytes() : bytesOf(lineage.entriesAboveWorkingSet());
         return files.size() > 1
+                || lineage.wantsWorkingSet()
                 || newerBytes > before.fileBytes() / 2
                 || state.cache().loadedBytes() - before.loadedBytes() > before.fileBytes() / LOADED_SHARE_WHEN_STALE;
     }

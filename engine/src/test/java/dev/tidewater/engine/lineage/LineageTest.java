@@ -2,7 +2,6 @@ package dev.tidewater.engine.lineage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -82,10 +81,9 @@ class LineageTest implements Tasks {
         lineage.releaseWorkingSet();
         int merges = tasksTwoDaysAfterADeletion();
 
-        KnownBug.expectFailure(
-                "E9",
-                "merges begun",
-                () -> assertThat(merges).as("merges begun").isPositive());
+        assertThat(merges).as("merges begun").isPositive();
+        assertThat(lineage.layers(Family.WORKING_SET)).isEmpty();
+        assertThat(lineage.wantsWorkingSet()).isTrue();
     }
 
     private int tasksTwoDaysAfterADeletion() {

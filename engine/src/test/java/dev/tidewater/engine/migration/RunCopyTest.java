@@ -2,7 +2,6 @@ package dev.tidewater.engine.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
@@ -121,10 +120,32 @@ class RunCopyTest implements Tasks, Network {
         RunCopy ofTheNextTerm = copyOf(whole, 0);
         facilities.shelf().leftovers().add("run");
         finish(ofTheNextTerm);
-        Optional<?> damage = damageOnTheDisk(part);
 
-        KnownBug.expectFailure(
-                "E8", "Expecting an empty Optional", () -> assertThat(damage).isEmpty());
+        assertThat(damageOnTheDisk(part)).isEmpty();
+        assertThat(damageOnTheDisk(whole)).isEmpty();
+    }
+
+    @Test
+    void twoCopiesThatAreDamagedInDifferentBlocksMakeAGoodOne() throws IOException {
+        Run run = runOfManyKeys();
+        Layer whole = new Layer(run, Slice.ALL);
+        RunCopy copy = copyOf(whole, 0);
+        finish(copy);
+        flip(sourceDisk, 5);
+        store.delete("run");
+        store.upload("run", sourceDisk, run.size());
+        flip(disk, 3000);
+        flip(disk, run.size() - 1);
+        facilities.shelf().files().forget("run");
+
+        finish(copy);
+
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(damageOnTheDisk(whole)).isEmpty();
+    }
+
+    private static void flip(MemoryDisk where, long position) throws IOException {
+        where.write("run", position, new byte[] {(byte) ~where.read("run", position, 1)[0]}, 1);
     }
 
     private Optional<?> damageOnTheDisk(Layer layer) throws IOException {
