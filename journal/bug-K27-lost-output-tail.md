@@ -28,4 +28,4 @@ The first reproduction, run again, named the loss before and after the worker's 
 A second, deeper loss was missed, which is fixed ([G8](bug-G8-second-loss-of-an-output.md)). The simulator's operator accepted every loss that was reported, true or not. `FalseAlarms` now fails a run on a false one, and found none.
 The control log's receipts stay at about one for each partition, however many terms end.
 
-`replace-journal` ends terms without logging their receipts, so a later loss of their results is seen only where the job has written since ([E7](bug-E7-replace-journal-drops-receipts.md)).
+`replace-journal` ended terms without logging their receipts, which is fixed ([E7](bug-E7-replace-journal-drops-receipts.md)).

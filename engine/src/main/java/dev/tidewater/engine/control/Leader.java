@@ -330,6 +330,7 @@ final class Leader implements Exchange.Handler {
         replies.tick();
         closingTerms.tick();
         remedies.tick();
+        lostTails.tick();
         tableWaits.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);

@@ -24,6 +24,7 @@ import java.util.Optional;
  * @param fault that its store does not answer or its disk takes no writes, by checks that would fare no better on a spare
  * @param lostOutputs what outputs had acknowledged to this term and no longer have
  * @param fallbacks now and then, checkpoints with no spans whose outputs are published
+ * @param unjournaledReceipts all of the term's once its journal is waived, since no closer will find them there
  */
 public record Report(
         @Field(1) Stance stance,
@@ -45,4 +46,5 @@ public record Report(
         @Field(value = 23, optional = true) boolean outputRefused,
         @Field(71) Optional<String> fault,
         @Field(33) List<Receipt> lostOutputs,
-        @Field(34) List<Checkpoint> fallbacks) {}
+        @Field(34) List<Checkpoint> fallbacks,
+        @Field(90) List<Receipt> unjournaledReceipts) {}

@@ -105,7 +105,8 @@ final class Reports {
                         .get()
                         .or(() -> Optional.of("it cannot reach the store").filter(_ -> guard.isUnreachable())),
                 committer.lostOutputs(),
-                stored);
+                stored,
+                committer.unjournaledReceipts());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

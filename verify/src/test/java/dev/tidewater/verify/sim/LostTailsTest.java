@@ -283,7 +283,42 @@ class LostTailsTest extends StagedCounts {
         count(1);
         pass(120);
 
-        KnownBug.expectFailure("E7", "[1, 3]", () -> assertRightOrUnhealthy(3));
+        assertRightOrUnhealthy(3);
+        assertReported(LOST_RESULTS);
+    }
+
+    @Test
+    void anOutputsLossIsFoundThoughItWasOfflineWhileTheJournalWasReplaced() {
+        pass(5);
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(20);
+        assertThat(order(new Remedy.ReplaceJournal()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(60);
+
+        loseTheLastResult();
+        bringBack.run();
+        pass(30);
+
+        assertReported(LOST_RESULTS);
+    }
+
+    @Test
+    void theResultsOfAWorkerThatDiedWithItsJournalAreWatchedByTheNextLeader() {
+        pass(60);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.workers().forEach(Machine::kill);
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        pass(20);
+        assertThat(order(new Remedy.ReplaceJournal(true)).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        restart(cluster.controllers());
+        bringBack.run();
+        pass(30);
+
+        loseTheLastResult();
+        pass(30);
+
+        assertReported(LOST_RESULTS);
     }
 
     /** A batch that is held has passed the engine's last look at the clock, as one in the client's buffer has. */

@@ -5,6 +5,7 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
@@ -148,10 +149,23 @@ public sealed interface ControlEvent {
     /** A step in holding Kafka to what it has acknowledged; see {@link LoggedTails}. */
     sealed interface OfTails extends ControlEvent {}
 
-    /** A term ends, and leaves these to be watched. */
+    /**
+     * A term ends, and leaves these to be watched.
+     *
+     * @param unsurveyed outputs whose receipts went with a journal, so that a leader must make one for each end
+     * @param surveyed those of them for which that is done
+     */
     @Case(33)
     record TailsLeft(
-            @Field(1) List<Receipt> receipts, @Field(2) List<LoggedTails.Unchecked> unchecked) implements OfTails {}
+            @Field(1) List<Receipt> receipts,
+            @Field(2) List<LoggedTails.Unchecked> unchecked,
+            @Field(90) List<Partition> unsurveyed,
+            @Field(91) List<Partition> surveyed)
+            implements OfTails {
+        public TailsLeft(List<Receipt> receipts, List<LoggedTails.Unchecked> unchecked) {
+            this(receipts, unchecked, List.of(), List.of());
+        }
+    }
 
     @Case(34)
     record ReceiptSuperseded(

@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.log;
 import dev.tidewater.engine.commit.Receipts;
 import dev.tidewater.engine.commit.SequenceEnd;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ public final class LoggedTails {
             @Field(3) List<Receipt> acceptedOutputs,
             @Field(4) List<Unchecked> unchecked,
             @Field(5) List<LostCommits> lostCommits,
-            @Field(6) List<Term> acceptedTerms) {}
+            @Field(6) List<Term> acceptedTerms,
+            @Field(90) List<Partition> unsurveyed) {}
 
     /** A restatement holds them all, in one record. */
     private static final int MOST_UNCHECKED = 4_096;
@@ -50,6 +52,7 @@ public final class LoggedTails {
     private final Set<Unchecked> unchecked = new LinkedHashSet<>();
     private final List<LostCommits> lostCommits = new ArrayList<>();
     private final Set<Term> acceptedTerms = new LinkedHashSet<>();
+    private final Set<Partition> unsurveyed = new LinkedHashSet<>();
 
     static LoggedTails of(Restated restated) {
         LoggedTails tails = new LoggedTails();
@@ -59,6 +62,7 @@ public final class LoggedTails {
         tails.unchecked.addAll(restated.unchecked());
         tails.lostCommits.addAll(restated.lostCommits());
         tails.acceptedTerms.addAll(restated.acceptedTerms());
+        tails.unsurveyed.addAll(restated.unsurveyed());
         return tails;
     }
 
@@ -69,7 +73,8 @@ public final class LoggedTails {
                 acceptedOutputs.all(),
                 unchecked(),
                 lostCommits(),
-                List.copyOf(acceptedTerms));
+                List.copyOf(acceptedTerms),
+                unsurveyed());
     }
 
     void apply(ControlEvent.OfTails event) {
@@ -77,6 +82,8 @@ public final class LoggedTails {
             case ControlEvent.TailsLeft left -> {
                 left.receipts().forEach(receipts::add);
                 unchecked.addAll(left.unchecked());
+                unsurveyed.addAll(left.unsurveyed());
+                left.surveyed().forEach(unsurveyed::remove);
             }
             case ControlEvent.ReceiptSuperseded superseded -> {
                 receipts.remove(superseded.receipt());
@@ -126,6 +133,11 @@ public final class LoggedTails {
     public List<Receipt> everLostOutputs() {
         return Stream.concat(lostOutputs.all().stream(), acceptedOutputs.all().stream())
                 .toList();
+    }
+
+    /** Outputs whose receipts went with a journal, and that have none for their ends yet. */
+    public List<Partition> unsurveyed() {
+        return List.copyOf(unsurveyed);
     }
 
     public int roomForUnchecked() {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.storage.JournalWatch;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,11 +123,20 @@ public final class JournalReplacer {
             return false;
         }
         List.copyOf(state.members()).forEach(endTerm);
+        // A worker that has died has reported no receipts.
+        context.decisions().decide(new ControlEvent.TailsLeft(List.of(), List.of(), outputPartitions(), List.of()));
         context.decisions()
                 .decide(new ControlEvent.JournalChosen(watch.successor().orElseThrow()));
         context.ports().witness().saw(Rare.JOURNAL_REPLACED);
         LOG.warn("All state is in the store, and the job goes on with its new journal");
         return true;
+    }
+
+    private List<Partition> outputPartitions() {
+        return state.layout().outputs().stream()
+                .flatMap(topic ->
+                        IntStream.range(0, topic.partitions()).mapToObj(index -> new Partition(topic.name(), index)))
+                .toList();
     }
 
     private Optional<String> obstacle() {

@@ -7,6 +7,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Receipt;
@@ -39,6 +40,8 @@ public final class LostTails implements ReceiptWatch.Holder {
     /** The lost receipts for whose partitions this leader has made, or is making, a new one. */
     private final Set<Receipt> replaced = new HashSet<>();
 
+    private final Set<Partition> surveying = new HashSet<>();
+
     public LostTails(LeaderContext context, ClosingTerms closingTerms) {
         this.context = context;
         this.closingTerms = closingTerms;
@@ -52,6 +55,17 @@ public final class LostTails implements ReceiptWatch.Holder {
 
     public void onReport(Report report) {
         report.lostOutputs().stream().filter(it -> !tails().isKnownLost(it)).forEach(this::onLost);
+        List<Receipt> unwatched = report.unjournaledReceipts().stream()
+                .filter(it -> !tails().isWatched(it) && !tails().isKnownLost(it))
+                .toList();
+        if (!unwatched.isEmpty()) {
+            context.decisions().decide(new ControlEvent.TailsLeft(unwatched, List.of()));
+        }
+    }
+
+    /** Makes a receipt for the end of each output that is owed one. */
+    public void tick() {
+        tails().unsurveyed().stream().filter(surveying::add).forEach(this::survey);
     }
 
     @Override
@@ -141,6 +155,20 @@ public final class LostTails implements ReceiptWatch.Holder {
             } else if (result instanceof Result.Failed<ProducerTrace> failed
                     && failed.fault() != Result.Fault.REFUSED) {
                 replaced.remove(lost);
+            }
+        });
+    }
+
+    private void survey(Partition output) {
+        context.ports().log().traceProducer(output, NO_PRODUCER, Position.END, result -> {
+            if (result instanceof Result.Ok<ProducerTrace>(ProducerTrace trace)) {
+                Receipt end = new Receipt(output, trace.end(), Optional.empty());
+                context.decisions()
+                        .decide(new ControlEvent.TailsLeft(List.of(end), List.of(), List.of(), List.of(output)));
+                surveying.remove(output);
+            } else {
+                // Even a refusal may pass: after a power cut, a broker may not know an output at first.
+                context.ports().loop().schedule(interval(), () -> surveying.remove(output));
             }
         });
     }

@@ -348,6 +348,10 @@ public final class Committer {
         return publisher.doubts();
     }
 
+    public List<Receipt> unjournaledReceipts() {
+        return journal.isWaived() ? publisher.receipts().all() : List.of();
+    }
+
     public List<Receipt> lostOutputs() {
         return publisher.receipts().lost();
     }
