@@ -1,6 +1,6 @@
 # E6. A lost commit's results that arrive after the check are doubled
 
-**Open.** Rank 2, wrong answer. If Kafka loses a journal's last commits while their worker is paused with their results on the way, those results can be published twice, and the job calls itself healthy. Keep the journal on three replicas with unclean elections off, so that Kafka loses no acknowledged write.
+**Open.** Rank 3, wrong answer. If Kafka loses a journal's last commit just as its worker is killed, and a result of that commit is still held up in a proxy or a broker when the failover asks, that result is published twice, which `status` then says. Keep the journal on three replicas with unclean elections off, so that Kafka loses no acknowledged write.
 
 ## How it showed
 It was noted in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.
@@ -9,7 +9,23 @@ It was noted in an attack on [K12](bug-K12-lost-journal-tail.md), and then stage
 `TailCheck` asks each output once how far the fenced term's producer got. The batch had not arrived then. It has the next sequence of that producer and a stamp that is young enough, so the broker takes it.
 
 ## Fix
-Nothing has been tried yet. After an election of the journal, ask again once the term's stamps have grown too old to be taken. That would report the repeat. To prevent it, the failover would have to wait that long.
+The repeat is now prevented wherever the worker could still send the batch, and is reported otherwise.
+
+- **The worker's last report is evidence.** If it had counted more commits than the journal has, that is a loss, whatever the outputs say.
+- **One election is clean.** A job's own topics allow no unclean election by their settings. So a tail is lost only by an election that an operator orders, or when every replica has stopped. Both follow a time with no leader, which takes a leader epoch of its own.
+  If the fence is at most one epoch after the last commit, as when one broker crashes, the failover does not wait.
+- **After two or more epochs, `LastBatches` waits before the outputs are asked.** It evicts the worker, and goes on at once if its address refuses connections or a new process asks to join in its place.
+  If the same process joins again, it goes on 20 s later. If nothing is heard, it waits until the term's stamps are too old to be taken. `status` says so, and `accept-loss` ends the wait.
+- **After any election, the leader asks the outputs again** every half of their limit on old stamps, until no stamp of the term can be taken. That is logged for up to 2,048 pairs of term and partition. The leader keeps 262,144 more in its memory, and the next leader does not know of those.
+
+It costs availability. A worker that is frozen, cut off or has lost power while its journal passes two leader epochs has its ranges down until it is back, or for twice the outputs' limit on old stamps, which is ten minutes by default.
+Two clean elections in a row look the same. A join and the control log have new fields, which an earlier build skips.
+
+**What is left** is a batch that outlives its process, and a journal on which somebody has turned unclean elections on, which `status` reports. Take a job whose brokers and workers were all killed and started again, and one whose brokers lost power while a batch of its killed worker
+is held up outside that process. Every answer that the controller can get is the same in both until that batch arrives. So either every restart of a whole cluster takes ten minutes, or the second job repeats a result. The job goes on, and reports the repeat.
+
+The old producer cannot be fenced in the output instead. A batch with a higher producer epoch must have a record, which readers would see. A transaction marker needs rights on the whole cluster, and leaves a gap that blocks the next stage.
 
 ## Test
-`LostTailsTest.aLostCommitsResultThatArrivesAfterTheCheckIsNotDoubledInSilence` is expected to fail.
+`LostTailsTest.aPausedWorkersLostResultIsWaitedForAndNotDoubled` and `aLostCommitThatItsWorkerHadReportedIsALossWhateverTheOutputsSay` had the count 3 twice without the fix. `aLostCommitsResultThatArrivesAfterTheCheckIsNotDoubledInSilence`, which first showed the bug, now finds the report.
+Their neighbours show that sound jobs do not wait. `aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled` is expected to fail, and checks that the repeat is reported.

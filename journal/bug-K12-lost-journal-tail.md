@@ -41,4 +41,4 @@ On real processes, with one broker and three cores of a crowded machine, this wa
 
 A fleet that restarts pays that for each worker, up to two failure timeouts in all. After an election of its journals there is no such limit.
 
-One more case is not covered: a worker that is paused, with a lost commit's results on their way, can have them arrive after the check ([E6](bug-E6-lost-commits-results-arrive-late.md)).
+A lost commit's results could also arrive after the check. That is now prevented unless they outlive their worker's process, and is then reported ([E6](bug-E6-lost-commits-results-arrive-late.md)).

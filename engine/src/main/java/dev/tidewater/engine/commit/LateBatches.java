@@ -60,7 +60,11 @@ final class LateBatches {
 
     /** By the limit as it was last read, which makes it endless if it never was. */
     Duration wholeWait() {
-        long limitMillis = Math.min(topic.stampLimitMillis().orElse(Long.MAX_VALUE), FOR_EVER.toMillis());
+        return wholeWait(topic.stampLimitMillis().orElse(Long.MAX_VALUE));
+    }
+
+    static Duration wholeWait(long topicsLimitMillis) {
+        long limitMillis = Math.min(topicsLimitMillis, FOR_EVER.toMillis());
         return Duration.ofMillis(Math.max(LEAST_WAIT.toMillis(), Stamps.mostLeadMillis(limitMillis) + limitMillis));
     }
 

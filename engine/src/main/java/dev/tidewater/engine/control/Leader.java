@@ -170,7 +170,10 @@ final class Leader implements Exchange.Handler {
             when !join.job().equals(context.topics().job()) ->
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
             case Message.Join _ when !hasJournal() || decisions.isBacklogged() -> {}
-            case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
+            case Message.Join join -> {
+                closingTerms.onJoin(join);
+                admissions.consider(join).ifPresent(assignments::resend);
+            }
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Stuck report -> stuck.onReport(report);
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
@@ -220,6 +223,7 @@ final class Leader implements Exchange.Handler {
     @Override
     public void onDisconnect(Address peer) {
         detector.onDisconnect(peer);
+        closingTerms.onDisconnect(peer);
     }
 
     private void onHeartbeat(Message.Heartbeat heartbeat) {
@@ -286,11 +290,14 @@ final class Leader implements Exchange.Handler {
         }
         LOG.info("Fencing {} ({}): {}", member.id(), member.term(), why);
         RecoveryPoint from = roster.giveUpOn(member);
+        long commits = roster.reportOf(member.term())
+                .map(report -> report.counters().commits())
+                .orElse(0L);
         // If the admission never counts, a later leader gives the same number and journal to another producer id, and
         // this one would publish that term's outputs a second time.
         decisions.whenDurable(() -> state.findMember(member.term())
                 .ifPresent(_ -> closingTerms.close(
-                        member, from, (closings, fenceOffset) -> end(member, closings, fenceOffset))));
+                        member, from, commits, (closings, fenceOffset) -> end(member, closings, fenceOffset))));
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {

@@ -53,6 +53,7 @@ public sealed interface Message {
      * @param obstacle what it could not decode there
      * @param unreadable why its trials fail to read their samples, if they keep doing so
      * @param timeoutMillis its own failure timeout, which sets how often it beats
+     * @param rejoins whether this process has had a term before
      */
     @Case(3)
     record Join(
@@ -65,10 +66,12 @@ public sealed interface Message {
             @Field(7) StoreCheck store,
             @Field(8) Optional<String> unreadable,
             @Field(9) Optional<JobId> sender,
-            @Field(value = 71, optional = true) long timeoutMillis)
+            @Field(value = 71, optional = true) long timeoutMillis,
+            @Field(value = 90, optional = true) boolean rejoins)
             implements Notice {
         public Join unableToRead(String why) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender, timeoutMillis);
+            return new Join(
+                    job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender, timeoutMillis, rejoins);
         }
 
         public Join afterTrial(Optional<String> found) {
@@ -82,15 +85,17 @@ public sealed interface Message {
                     store,
                     Optional.empty(),
                     sender,
-                    timeoutMillis);
+                    timeoutMillis,
+                    rejoins);
         }
 
         public Join with(StoreCheck latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, latest, unreadable, sender, timeoutMillis);
+            return new Join(
+                    job, nonce, info, code, tried, obstacle, latest, unreadable, sender, timeoutMillis, rejoins);
         }
 
         public Join from(Optional<JobId> latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest, timeoutMillis);
+            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest, timeoutMillis, rejoins);
         }
     }
 

@@ -248,7 +248,8 @@ public final class Worker {
                 StoreCheck.NONE,
                 Optional.empty(),
                 exchange.job(),
-                settings.failureTimeout().toMillis());
+                settings.failureTimeout().toMillis(),
+                everAdmitted);
         Applicant.Outcome outcome = new Applicant.Outcome() {
             @Override
             public void onAdmitted(Message.Assignment assignment, StoreGuard guard) {

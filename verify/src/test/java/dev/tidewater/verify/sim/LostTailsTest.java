@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
@@ -22,11 +23,15 @@ import org.junit.jupiter.api.Test;
 class LostTailsTest extends StagedCounts {
     private static final String LOST_RESULTS = "are gone from counts-0 before offset 2";
     private static final String AWAITED_OUTPUT = "waits for counts-0";
+    private static final String AWAITED_BATCHES = "waits until no result of that worker can still be on its way";
+    private static final String LOST_COMMITS_FOUND_LATE =
+            "lost the last commits in the journal of w1 (counts-0 has 1 of their records)";
     private static final String LOST_COMMITS =
             "lost the last commits in the journal of w1 (counts has 1 of their records)";
 
     private final List<Callable<?>> heldBatches = new ArrayList<>();
     private boolean holdsBatches;
+    private long heldProducerId;
 
     @BeforeEach
     void start() {
@@ -242,20 +247,11 @@ class LostTailsTest extends StagedCounts {
         assertReported("are gone from counts-0 before offset 3");
     }
 
+    /** The journal's one election looks clean, as an unclean one does only if the topic's settings allow those. */
     @Test
     void aLostCommitsResultThatArrivesAfterTheCheckIsNotDoubledInSilence() throws Exception {
-        cluster.tap((_, ports) -> holdingBatches(ports));
-        restart(cluster.workers());
-        pass(30);
-        Machine paused = cluster.workers().getFirst();
-        cluster.ensureWorkers(2);
-        pass(15);
-        List<Long> kept = journals().stream().map(SimPartition::writtenEnd).toList();
-        holdsBatches = true;
-        send("key", "count");
-        assertThat(world.timeline().runUntil(() -> !heldBatches.isEmpty(), Timeline.SECONDS))
-                .isTrue();
-        holdsBatches = false;
+        Machine paused = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
         Runnable wake = paused.loop().pause();
         cutJournalsBackTo(kept);
         pass(15);
@@ -265,7 +261,120 @@ class LostTailsTest extends StagedCounts {
         heldBatches.getFirst().call();
         pass(120);
 
-        KnownBug.expectFailure("E6", "[1, 2, 3, 3]", () -> assertRightOrUnhealthy(3));
+        assertRightOrUnhealthy(3);
+        assertReported(LOST_COMMITS_FOUND_LATE);
+    }
+
+    @Test
+    void aPausedWorkersLostResultIsWaitedForAndNotDoubled() throws Exception {
+        Machine paused = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        Runnable wake = paused.loop().pause();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(15);
+        assertThat(problems()).anyMatch(problem -> problem.contains(AWAITED_BATCHES));
+
+        wake.run();
+        heldBatches.getFirst().call();
+        pass(120);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void aLostResultThatNeverArrivesIsPublishedOnceByTheNextOwner() throws Exception {
+        Machine paused = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        Runnable wake = paused.loop().pause();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(60);
+        assertRight(3);
+
+        wake.run();
+        heldBatches.getFirst().call();
+        pass(120);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aLostCommitThatItsWorkerHadReportedIsALossWhateverTheOutputsSay() throws Exception {
+        Machine paused = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        world.timeline().runFor(Timeline.SECONDS / 3);
+        Runnable wake = paused.loop().pause();
+        cutJournalsBackTo(kept);
+        pass(10);
+
+        wake.run();
+        heldBatches.getFirst().call();
+        pass(60);
+
+        assertRight(3);
+        assertReported("it lacks commits that are known to have counted");
+    }
+
+    @Test
+    void aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled() throws Exception {
+        Machine killed = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        killed.kill();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(6);
+
+        List<Entry> three = new ArrayList<>();
+        output().showRecords((_, entry) -> three.add(entry));
+        output().writeIdempotently(heldProducerId, three.getLast());
+        restart(cluster.controllers());
+        pass(120);
+
+        assertReported(LOST_COMMITS_FOUND_LATE);
+        KnownBug.expectFailure("E6", "[1L, 2L, 3L, 3L]", () -> assertRight(3));
+    }
+
+    @Test
+    void aPausedWorkerIsReplacedAtOnceAfterOneElection() {
+        workerBesideASpare().loop().pause();
+        electInEveryJournal();
+
+        assertServedWithin(5);
+    }
+
+    @Test
+    void aKilledWorkerIsReplacedAtOnceAfterTwoElections() {
+        workerBesideASpare().kill();
+        electInEveryJournal();
+        electInEveryJournal();
+
+        assertServedWithin(3);
+    }
+
+    @Test
+    void aWorkerThatComesBackFromAPowerCutGoesOnAtOnceAfterTwoElections() {
+        pass(4);
+        cluster.workers().forEach(Machine::losePower);
+        electInEveryJournal();
+        electInEveryJournal();
+        cluster.workers().forEach(cluster::boot);
+
+        assertServedWithin(5);
+    }
+
+    @Test
+    void anOperatorCanEndTheWaitForTheResultsOfAWorkerThatHasVanished() {
+        workerBesideASpare().losePower();
+        electInEveryJournal();
+        electInEveryJournal();
+        pass(6);
+        assertReported(AWAITED_BATCHES);
+
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+
+        assertServedWithin(1);
     }
 
     @Test
@@ -321,11 +430,47 @@ class LostTailsTest extends StagedCounts {
         assertReported(LOST_RESULTS);
     }
 
+    private Machine workerBesideASpare() {
+        cluster.tap((_, ports) -> holdingBatches(ports));
+        restart(cluster.workers());
+        pass(30);
+        Machine worker = cluster.workers().getFirst();
+        cluster.ensureWorkers(2);
+        pass(15);
+        return worker;
+    }
+
+    /** Returns where the journals ended before. */
+    private List<Long> commitAndHoldTheResult() {
+        List<Long> kept = journals().stream().map(SimPartition::writtenEnd).toList();
+        holdsBatches = true;
+        send("key", "count");
+        assertThat(world.timeline().runUntil(() -> !heldBatches.isEmpty(), Timeline.SECONDS))
+                .isTrue();
+        holdsBatches = false;
+        return kept;
+    }
+
+    /** It loses nothing. A time with no leader takes a leader epoch just as this does. */
+    private void electInEveryJournal() {
+        journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+    }
+
+    private void assertServedWithin(long seconds) {
+        send("key", "count");
+        pass(seconds);
+        assertRight(3);
+        pass(120);
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
     /** A batch that is held has passed the engine's last look at the clock, as one in the client's buffer has. */
     private Ports holdingBatches(Ports ports) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
                     if (holdsBatches && method.getName().equals("publish")) {
+                        heldProducerId = (long) arguments[1];
                         heldBatches.add(() -> method.invoke(ports.log(), arguments));
                         return null;
                     }

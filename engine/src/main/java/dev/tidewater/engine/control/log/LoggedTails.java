@@ -24,11 +24,18 @@ public final class LoggedTails {
             @Field(2) String worker,
             @Field(3) String evidence) {}
 
-    /** An output that did not answer in time, when a term was closed. */
+    /**
+     * An output that did not answer in time when a term was closed, or that a batch of the term may reach yet.
+     *
+     * @param lateSinceMillis if not 0, it is asked until a stamp from before this time is too old to be taken
+     * @param answered whether it had nothing too much at that time
+     */
     public record Unchecked(
             @Field(1) Term term,
             @Field(2) String worker,
-            @Field(3) SequenceEnd end) {}
+            @Field(3) SequenceEnd end,
+            @Field(value = 90, optional = true) long lateSinceMillis,
+            @Field(value = 91, optional = true) boolean answered) {}
 
     /** All of it, for a restatement. */
     public record Restated(
@@ -142,6 +149,11 @@ public final class LoggedTails {
 
     public int roomForUnchecked() {
         return Math.max(0, MOST_UNCHECKED - unchecked.size());
+    }
+
+    /** Those that have answered once leave half of the room to those that have not. */
+    public int roomForAnswered() {
+        return Math.max(0, roomForUnchecked() - MOST_UNCHECKED / 2);
     }
 
     public List<Unchecked> unchecked() {

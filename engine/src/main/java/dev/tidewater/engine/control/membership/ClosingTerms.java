@@ -4,15 +4,20 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.Finisher;
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,27 +33,56 @@ public final class ClosingTerms {
     /** Twice what a worker leaves unpublished before it waits. */
     private static final int COMMITS_TO_HOLD = 8;
 
+    private static final int MOST_UNLOGGED = 1 << 18;
+
     private final LeaderContext context;
-    private final ExcessSearches searches;
+    private final TermCloser.Shared shared;
     private final Map<Term, TermCloser> closers = new TreeMap<>();
-    private final Finisher.Budget budget = new SharedBudget();
+    private final Set<LoggedTails.Unchecked> unlogged = new LinkedHashSet<>();
     private final Map<Term, String> logged = new HashMap<>();
 
     public ClosingTerms(LeaderContext context) {
         this.context = context;
-        this.searches = new ExcessSearches(context.ports().log());
+        this.shared = new TermCloser.Shared(
+                new SharedBudget(),
+                new ExcessSearches(context.ports().log()),
+                ends -> ends.stream().limit(MOST_UNLOGGED - unlogged.size()).forEach(unlogged::add));
     }
 
-    /** All that has been decided about the member must be durable. */
-    public void close(Member member, RecoveryPoint from, TermCloser.Sequel sequel) {
+    /**
+     * All that has been decided about the member must be durable.
+     *
+     * @param reportedCommits how many commits it has said to count
+     */
+    public void close(Member member, RecoveryPoint from, long reportedCommits, TermCloser.Sequel sequel) {
         Term term = member.term();
         closers.put(
-                term, TermCloser.close(context, member.admission(), from, budget, searches, (closings, fenceOffset) -> {
-                    if (forget(term)) {
-                        sequel.onClosed(closings, fenceOffset);
-                    }
-                }));
+                term,
+                TermCloser.close(
+                        context, member.admission(), from, reportedCommits, shared, (closings, fenceOffset) -> {
+                            if (forget(term)) {
+                                sequel.onClosed(closings, fenceOffset);
+                            }
+                        }));
         Objects.requireNonNull(closers.get(term)).resume(member.resumptions());
+    }
+
+    public void onJoin(Message.Join join) {
+        closers.values().forEach(closer -> closer.onJoin(join));
+    }
+
+    public void onDisconnect(Address peer) {
+        closers.values().forEach(closer -> closer.onDisconnect(peer));
+    }
+
+    /** The outputs that are to be asked again about terms that have ended, and for which the control log had no room. */
+    public List<LoggedTails.Unchecked> unlogged() {
+        return List.copyOf(unlogged);
+    }
+
+    /** Returns whether it was one of the {@link #unlogged}. */
+    public boolean onChecked(LoggedTails.Unchecked end) {
+        return unlogged.remove(end);
     }
 
     /** For a term that has ended. Returns whether it was being closed. */
@@ -63,7 +97,7 @@ public final class ClosingTerms {
         return closer != null && closer.hasTaken(member.resumptions()) ? closer.doubts() : List.of();
     }
 
-    /** Those of which it is not known whether their journals have lost commits, since an output does not answer. */
+    /** Those of which it is not known whether their journals have lost commits, since an output does not answer or results may be on their way to one. */
     public List<Term> awaitingOutputs() {
         return closers.entrySet().stream()
                 .filter(closer -> closer.getValue().awaitsAnOutput())

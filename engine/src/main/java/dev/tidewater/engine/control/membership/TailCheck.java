@@ -9,6 +9,7 @@ import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -16,6 +17,8 @@ import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Message;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +32,10 @@ import java.util.stream.Collectors;
  * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. It asks
  * every output how far the term's producer got. A tail is lost with a leader, so after an election it waits for all of them, unless an
  * operator ends that. Otherwise one that does not answer is left for later.
+ *
+ * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
+ * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
+ * election, the outputs are asked again until nothing can still arrive.
  */
 final class TailCheck {
     private static final int TIMEOUTS_OF_PATIENCE = 2;
@@ -42,8 +49,10 @@ final class TailCheck {
     private final Runnable onDone;
     private final Set<Partition> refusing = new HashSet<>();
     private final Map<Partition, SequenceEnd> unanswered = new LinkedHashMap<>();
+    private final List<SequenceEnd> answered = new ArrayList<>();
     private final Receipts receipts = new Receipts();
     private final Map<String, Long> excess = new TreeMap<>();
+    private Optional<LastBatches> lastBatches = Optional.empty();
     private boolean commitsAreMissing;
     private boolean afterAnElection;
     private int timeoutsWaited;
@@ -88,10 +97,10 @@ final class TailCheck {
         commitsAreMissing = true;
     }
 
-    /** @param afterAnElection whether the journal's leader has changed since the term's last commit */
-    void start(boolean afterAnElection) {
+    /** @param elections how many leader epochs of the journal have begun since the term's last commit */
+    void start(int elections) {
         ControlState state = context.state();
-        this.afterAnElection = afterAnElection;
+        afterAnElection = elections != 0;
         if (state.tails().isAccepted(admission.term())
                 || state.tails().awaitsAcceptance(admission.term())
                 || state.tenuresOf(admission.term()).allMatch(Tenure::isClosed)) {
@@ -100,8 +109,27 @@ final class TailCheck {
         }
         if (unanswered.isEmpty()) {
             conclude();
-            return;
+        } else if (elections > 1 && !commitsAreMissing) {
+            lastBatches = Optional.of(LastBatches.await(context, admission, this::askAll));
+        } else {
+            askAll();
         }
+    }
+
+    void onJoin(Message.Join join) {
+        lastBatches.ifPresent(wait -> wait.onJoin(join));
+    }
+
+    void onDisconnect(Address peer) {
+        lastBatches.ifPresent(wait -> wait.onDisconnect(peer));
+    }
+
+    /** Why it has not begun to ask, if that holds up the failover. */
+    Optional<String> describeWait() {
+        return lastBatches.flatMap(LastBatches::problem);
+    }
+
+    private void askAll() {
         awaitAnswers();
         List.copyOf(unanswered.values())
                 .forEach(end -> ask(end, new Backoff(context.ports().loop())));
@@ -118,20 +146,33 @@ final class TailCheck {
         return done && !context.state().tails().awaitsAcceptance(admission.term());
     }
 
-    /** Logs what is to be watched once the term has ended. */
-    void handOver(List<Receipt> finishers) {
+    /** Logs what is to be watched once the term has ended, and returns the outputs to ask again for which the log has no room. */
+    List<LoggedTails.Unchecked> handOver(List<Receipt> finishers) {
         finishers.forEach(receipts::add);
         List<Receipt> unwatched = receipts.all().stream()
                 .filter(receipt -> !context.state().tails().isWatched(receipt))
                 .toList();
-        List<LoggedTails.Unchecked> unchecked = unanswered.values().stream()
+        boolean mayShowALossYet = afterAnElection && !commitsAreMissing && excess.isEmpty();
+        long lateSinceMillis = mayShowALossYet ? context.ports().log().nowMillis() : 0;
+        List<LoggedTails.Unchecked> unchecked = new ArrayList<>();
+        unanswered.values().stream()
                 .limit(context.state().tails().roomForUnchecked())
-                .map(end -> new LoggedTails.Unchecked(
-                        admission.term(), admission.info().id(), end))
-                .toList();
+                .forEach(end -> unchecked.add(leave(end, lateSinceMillis, false)));
+        List<LoggedTails.Unchecked> again = mayShowALossYet
+                ? answered.stream()
+                        .map(end -> leave(end, lateSinceMillis, true))
+                        .toList()
+                : List.of();
+        int room = Math.clamp((long) context.state().tails().roomForAnswered() - unchecked.size(), 0, again.size());
+        unchecked.addAll(again.subList(0, room));
         if (!unwatched.isEmpty() || !unchecked.isEmpty()) {
             context.decisions().decide(new ControlEvent.TailsLeft(unwatched, unchecked));
         }
+        return again.subList(room, again.size());
+    }
+
+    private LoggedTails.Unchecked leave(SequenceEnd end, long lateSinceMillis, boolean hasAnswered) {
+        return new LoggedTails.Unchecked(admission.term(), admission.info().id(), end, lateSinceMillis, hasAnswered);
     }
 
     private void awaitAnswers() {
@@ -158,7 +199,7 @@ final class TailCheck {
         searches.add(end, afterAnElection, () -> !done, result -> {
             switch (result) {
                 case Result<Integer> _ when done -> {}
-                case Result.Ok<Integer>(Integer records) -> onAnswer(end.partition(), records);
+                case Result.Ok<Integer>(Integer records) -> onAnswer(end, records);
                 case Result.Failed<Integer> failed -> {
                     if (failed.fault() == Result.Fault.REFUSED) {
                         refusing.add(end.partition());
@@ -171,8 +212,10 @@ final class TailCheck {
         });
     }
 
-    private void onAnswer(Partition partition, int records) {
+    private void onAnswer(SequenceEnd end, int records) {
+        Partition partition = end.partition();
         unanswered.remove(partition);
+        answered.add(end);
         if (records > 0) {
             excess.merge(partition.topic(), (long) records, Long::sum);
         }

@@ -12,8 +12,10 @@ import dev.tidewater.engine.commit.LogScan;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
@@ -22,6 +24,7 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
 import java.util.Collection;
@@ -31,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Ends a term: fence first, then read what counted, then publish what it had not. */
 public final class TermCloser implements LogScan.Visitor<JournalRecord> {
@@ -39,6 +43,9 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         void onClosed(Collection<Checkpoint> closings, long fenceOffset);
     }
 
+    /** What all of a leader's closers share. */
+    record Shared(Finisher.Budget budget, ExcessSearches searches, Consumer<List<LoggedTails.Unchecked>> unlogged) {}
+
     private final ControlState state;
     private final Ports ports;
     private final Partition journal;
@@ -46,6 +53,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final JournalRecord.Fence fence;
     private final Sequel sequel;
     private final Finisher.Budget budget;
+    private final Consumer<List<LoggedTails.Unchecked>> unlogged;
+    private final long reportedCommits;
     private final TailCheck tail;
     private final Publisher publisher;
     private final Backoff fencing;
@@ -54,6 +63,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private CommitSequence commits;
     private Finisher finisher;
     private long ownFenceOffset;
+    private long lastCommit;
     private int leaderEpoch;
     private OptionalInt lastCommitsLeaderEpoch = OptionalInt.empty();
 
@@ -70,14 +80,16 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             LeaderContext context,
             Admission admission,
             RecoveryPoint from,
-            Finisher.Budget budget,
-            ExcessSearches searches,
+            long reportedCommits,
+            Shared shared,
             Sequel sequel) {
         this.state = context.state();
         this.ports = context.ports();
         this.from = from;
-        this.budget = budget;
-        this.tail = new TailCheck(context, admission, searches, this::endIfReady);
+        this.reportedCommits = reportedCommits;
+        this.budget = shared.budget();
+        this.unlogged = shared.unlogged();
+        this.tail = new TailCheck(context, admission, shared.searches(), this::endIfReady);
         this.journal = context.journal(admission.journal());
         this.admission = admission;
         this.fence = new JournalRecord.Fence(admission.term());
@@ -97,10 +109,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             LeaderContext context,
             Admission admission,
             RecoveryPoint from,
-            Finisher.Budget budget,
-            ExcessSearches searches,
+            long reportedCommits,
+            Shared shared,
             Sequel sequel) {
-        TermCloser closer = new TermCloser(context, admission, from, budget, searches, sequel);
+        TermCloser closer = new TermCloser(context, admission, from, reportedCommits, shared, sequel);
         closer.appendFence();
         return closer;
     }
@@ -112,6 +124,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 .or(() -> readProblem)
                 .or(publisher::problem)
                 .or(finisher::problem)
+                .or(tail::describeWait)
                 .or(() -> tail.findAwaited()
                         .map(output -> "waits for " + output + " to tell whether " + journal
                                 + " lost commits when its leader changed. It goes on by itself once the outputs answer."
@@ -125,7 +138,15 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     boolean awaitsAnOutput() {
-        return tail.findAwaited().isPresent();
+        return tail.findAwaited().isPresent() || tail.describeWait().isPresent();
+    }
+
+    void onJoin(Message.Join join) {
+        tail.onJoin(join);
+    }
+
+    void onDisconnect(Address peer) {
+        tail.onDisconnect(peer);
     }
 
     long heldBytes() {
@@ -200,7 +221,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (endOffset.isPresent() && tail.letsTheTermEnd() && findLostRange().isEmpty()) {
             long offset = endOffset.get();
             endOffset = Optional.empty();
-            tail.handOver(publisher.receipts().all());
+            unlogged.accept(tail.handOver(publisher.receipts().all()));
             sequel.onClosed(checkpoints.values(), offset);
         }
     }
@@ -238,7 +259,12 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (offset < ownFenceOffset) {
             ports.witness().saw(Rare.SECOND_FENCE);
         }
-        tail.start(!lastCommitsLeaderEpoch.equals(OptionalInt.of(leaderEpoch)));
+        if (lastCommit < reportedCommits) {
+            tail.onCommitsMissing();
+        }
+        // A term's first commit has no outputs, and it is given no ranges until it has reported that one, unless nobody
+        // has.
+        tail.start(lastCommitsLeaderEpoch.isEmpty() ? 1 : leaderEpoch - lastCommitsLeaderEpoch.getAsInt());
         finisher.finish(gapOffset.orElse(offset), offset == ownFenceOffset && gapOffset.isEmpty(), () -> {
             endOffset = Optional.of(offset);
             endIfReady();
@@ -264,6 +290,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private void replay(Commit commit, long offset) {
         finisher.onCommit(commit);
         tail.onCommit(commit);
+        lastCommit = commit.number();
         lastCommitsLeaderEpoch = OptionalInt.of(leaderEpoch);
         if (commit.restatement().isPresent()) {
             commit.restatement()

@@ -2,6 +2,7 @@ package dev.tidewater.engine.control.remedies;
 
 import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.ReceiptWatch;
+import dev.tidewater.engine.commit.StampLifetimes;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedTails;
@@ -15,8 +16,10 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Report;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,7 +38,11 @@ public final class LostTails implements ReceiptWatch.Holder {
     private final LeaderContext context;
     private final ClosingTerms closingTerms;
     private final ExcessSearches searches;
+    private final StampLifetimes lifetimes;
     private final Set<LoggedTails.Unchecked> checking = new HashSet<>();
+
+    /** When each that a late batch may yet reach was last seen to have none. */
+    private final Map<LoggedTails.Unchecked, Long> answeredMillis = new HashMap<>();
 
     /** The lost receipts for whose partitions this leader has made, or is making, a new one. */
     private final Set<Receipt> replaced = new HashSet<>();
@@ -46,6 +53,7 @@ public final class LostTails implements ReceiptWatch.Holder {
         this.context = context;
         this.closingTerms = closingTerms;
         this.searches = new ExcessSearches(context.ports().log());
+        this.lifetimes = new StampLifetimes(context.ports().log());
     }
 
     public void start() {
@@ -137,13 +145,39 @@ public final class LostTails implements ReceiptWatch.Holder {
     }
 
     private void checkEnds() {
-        for (LoggedTails.Unchecked unchecked : tails().unchecked()) {
-            if (checking.add(unchecked)) {
-                searches.add(unchecked.end(), true, () -> true, result -> onChecked(unchecked, result));
-            }
-        }
+        List<LoggedTails.Unchecked> all = Stream.concat(tails().unchecked().stream(), closingTerms.unlogged().stream())
+                .toList();
+        all.stream()
+                .filter(it -> it.lateSinceMillis() != 0)
+                .map(it -> it.end().partition().topic())
+                .distinct()
+                .forEach(lifetimes::refresh);
+        long nowMillis = context.ports().log().nowMillis();
+        all.forEach(unchecked -> checkIfDue(unchecked, nowMillis));
         tails().everLostOutputs().stream().filter(replaced::add).forEach(this::watchWhatIsLeft);
         context.ports().loop().schedule(interval(), this::checkEnds);
+    }
+
+    /** Reading all that has been written since is costly, so it asks often enough for a broker to know of any later batch. */
+    private void checkIfDue(LoggedTails.Unchecked unchecked, long nowMillis) {
+        String topic = unchecked.end().partition().topic();
+        long sinceMillis =
+                answeredMillis.getOrDefault(unchecked, unchecked.answered() ? unchecked.lateSinceMillis() : 0);
+        long rememberedMillis = lifetimes.rememberedFor(topic).toMillis();
+        boolean isLast = unchecked.lateSinceMillis() == 0
+                || nowMillis - unchecked.lateSinceMillis() > lifetimes.of(topic).toMillis();
+        boolean isDue = sinceMillis == 0 || (rememberedMillis > 0 && nowMillis - sinceMillis > rememberedMillis / 4);
+        if ((isLast || isDue) && checking.add(unchecked)) {
+            boolean readsRecords = sinceMillis == 0 || nowMillis - sinceMillis > rememberedMillis;
+            searches.add(unchecked.end(), readsRecords, () -> true, result -> {
+                checking.remove(unchecked);
+                if (!isLast && result instanceof Result.Ok<Integer>(Integer records) && records == 0) {
+                    answeredMillis.put(unchecked, nowMillis);
+                } else {
+                    onChecked(unchecked, result);
+                }
+            });
+        }
     }
 
     /** A lost receipt stood for all that lay before it too, and that can yet be lost. A search gives a confirmed end. */
@@ -174,18 +208,24 @@ public final class LostTails implements ReceiptWatch.Holder {
     }
 
     private void onChecked(LoggedTails.Unchecked unchecked, Result<Integer> result) {
-        checking.remove(unchecked);
         if (result instanceof Result.Failed<Integer> failed && failed.fault() == Result.Fault.REFUSED) {
             // The topic is gone, and whatever it would have shown.
-            context.decisions().decide(new ControlEvent.EndChecked(unchecked));
+            forget(unchecked);
         } else if (result instanceof Result.Ok<Integer>(Integer records)) {
-            context.decisions().decide(new ControlEvent.EndChecked(unchecked));
+            forget(unchecked);
             if (records > 0) {
                 String evidence = unchecked.end().partition() + " has " + records + " of their records";
                 context.decisions()
                         .decide(new ControlEvent.CommitsLost(
                                 new LoggedTails.LostCommits(unchecked.term(), unchecked.worker(), evidence)));
             }
+        }
+    }
+
+    private void forget(LoggedTails.Unchecked unchecked) {
+        answeredMillis.remove(unchecked);
+        if (!closingTerms.onChecked(unchecked)) {
+            context.decisions().decide(new ControlEvent.EndChecked(unchecked));
         }
     }
 
