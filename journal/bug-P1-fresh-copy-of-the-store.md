@@ -22,13 +22,13 @@ What it cost: one `stat` of the directory for each check, and in S3 one more `HE
 its workers' snapshots until a leader next writes to it. Reports have one more field.
 
 What it does not cover: a replica that keeps the inode and device, or the objects' times, and that takes the store's place under a running worker. It is found out only by the next marker or challenge, as before.
-A mirror that is kept up to date passes those too. That is [Q8](bug-Q8-replica-under-a-running-worker.md).
+A mirror that is kept up to date passes those too. That was [Q8](bug-Q8-replica-under-a-running-worker.md), whose fix rebuilds such runs from the journal.
 
 ## Test
 `StoredStateTest.aFreshCopyThatIsMountedUnderARunningWorkerCostsNoState` and `WrongStoreTest.aLeaderThatIsStartedOnAFreshCopyDoesNotTakeItForTheStoreThatItsWorkersHave` were expected to fail, and pass.
 `WrongStoreTest` also mounts a copy under a running leader, mounts the store again under all nodes, and moves it. `GuardedStoreTest` has a bucket's times, and `DirectoryStoreTest` a real directory's inode.
 
 ## Attacked
-The replica that keeps the inode or the times does block a range, and is now [an open bug](bug-Q8-replica-under-a-running-worker.md) with a test.
+The replica that keeps the inode or the times did block a range, until [Q8](bug-Q8-replica-under-a-running-worker.md) was fixed.
 By reading, a leader with no live worker, or whose workers all have a wrong store, takes its own as shared, and so goes on collecting. A file system that gave the directory a new inode more often than once in each
 `collection-interval` would stop its workers' snapshots, with `status` naming the store. None was at hand to try.

@@ -1,6 +1,6 @@
 # Q8. An exact replica of the store passes for it under a running worker
 
-**Open.** Rank 2, lost data. If a replica that keeps the store's inode or its objects' times takes its place under a running worker, that worker's snapshots go to the replica until a controller next checks, and if its disk is then lost the range is blocked until those files are copied back. Stop all the job's nodes before you switch to a replica, and keep the other copy until `status` is healthy.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 It is what the fix of [P1](bug-P1-fresh-copy-of-the-store.md) left. In the simulator the controllers were down, such a replica was mounted under the one worker, and that took a snapshot. The worker then lost its disk and got the right store back.
@@ -10,12 +10,26 @@ Its range stayed blocked, and `status` named the lost run. No answer was wrong. 
 Every answer that the worker can get from the replica is the one that the store would give, so only a leader's later write tells them apart. Meanwhile a snapshot replaces the journal's spans as soon as it is uploaded.
 
 ## Fix
-A way back was tried, and not kept. `TermCloser` also followed each epoch from its first restatement, with all later commits as spans, and closed it with that lineage if the store lacked one of its latest runs.
-That mended the case above. It did not when a leader had heard from the worker in between, since the recovery point then moves past the snapshot before any audit has seen its runs.
-It also has every failover wait for the store, and the older runs that it goes back to are no roots, so the collector may be deleting them.
+The journal now stays enough to rebuild every run that no leader has seen.
 
-The direction is to keep, as a root, the last restatement whose runs a clean audit has seen, with the journal from there on, and to go back to it only when a run is lost and no worker has a copy.
-Counting no upload until a leader has seen it would be simpler, but would stop a busy job within seconds whenever no controller leads.
+- From the first change of its layers, a checkpoint has a **way back**: the last layers that a leader's listing has seen, and the spans that have been folded since. It passes through splits, joins and failovers, and the collector spares its runs and spans.
+- After each listing the leader tells a worker which of its checkpoints it has seen whole. Their ways back move up, or end.
+- If three listings in a row lack a newer run, and the range's owner has no copy, that owner restates the way back as its lineage and ends its term. The failover replays the journal, about two snapshots' worth at a time.
+  It does not if the way back has itself lost a run or been trimmed, since the stray run may still be copied back.
+
+No upload waits for a leader, so a job runs on without one, and no failover waits for the store.
+
+| other option | why not |
+| --- | --- |
+| count no upload until a leader has seen it | A busy job would stop within seconds whenever no controller leads. |
+| let `TermCloser` follow each epoch from the recovery point, and go back if the store lacks a run | Built, and not kept. The recovery point moves on once a leader hears from the worker, every failover waited for the store, and the older runs were no roots. |
+| always restate only what a leader has seen | After an hour with no controller, an ordinary failover would replay an hour. |
+
+What it cost: the journal and replaced runs are kept for one `collection-interval` longer. A restatement grows by some 50 bytes for each range with a way back, and by the layers that merges have replaced.
+Going back costs the worker's other ranges one failover. `Checkpoint` has one more field, and `LostRuns` two. An older build skips them, and is as it was.
+
+Two things also take a second fault. A journal that is lost or trimmed by hand takes the way back with it. And a fallback, which is for a lost journal, may name a stray run.
 
 ## Test
-`StoredStateTest.aReplicaThatIsMountedUnderARunningWorkerCostsNoState` is expected to fail. `aRunThatWentToAReplicaCanBeCopiedBack` has the way out.
+`StoredStateTest.aReplicaThatIsMountedUnderARunningWorkerCostsNoState` was expected to fail, and passes. Two tests beside it have forty snapshots go astray and a leader hear of them, and a journal that has been trimmed.
+In every simulated seed `TwinChecker` checks that the store and the journal have all that each way back needs.

@@ -22,7 +22,7 @@ directory store keeps files open for five seconds, so a read would not see a mou
 a standby with an incomplete copy would make that copy the job's store.
 
 What remains: a node cannot tell the store from a copy that has the last marker it was told of. That is about 5 s while a controller leads, and longer while none does.
-A run that goes astray in that window is reported as lost, and its worker uploads it again.
+A run that goes astray in that window is reported as lost, and its worker uploads it again. If that worker's disk is gone, the range is [rebuilt from the journal](bug-Q8-replica-under-a-running-worker.md).
 
 A worker whose store goes wrong while it has ranges is replaced by a spare. Our first version did that at once. When a test emptied the store itself, the workers noticed one after
 another, and the job made four needless plans to workers that had not noticed yet. Now the leader must first have replaced the marker twice, which shows that its own store is well.

@@ -3,6 +3,7 @@ package dev.tidewater.engine.checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -29,6 +31,7 @@ import java.util.stream.Stream;
  * @param skippedTimers the nonces of the latest skips of timers that this state reflects, which no owner may use again
  * @param futureRecords those that its owners have stopped before, at or beyond the offset
  * @param notes of the undeclared states that its keys may have, oldest first
+ * @param wayBack present while it has runs that no leader has seen in the store
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -41,7 +44,8 @@ public record Checkpoint(
         @Field(8) List<ReadEnd> readEnds,
         @Field(30) List<Long> skippedTimers,
         @Field(31) List<FutureRecord> futureRecords,
-        @Field(60) List<StateNote> notes) {
+        @Field(60) List<StateNote> notes,
+        @Field(100) Optional<WayBack> wayBack) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -54,7 +58,19 @@ public record Checkpoint(
             List<Lead> leads,
             List<Layer> layers,
             List<Span> spans) {
-        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of(), List.of(), List.of());
+        this(
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                Optional.empty());
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -92,6 +108,7 @@ public record Checkpoint(
                     .forEach(span -> spans.add(span.narrowedTo(bounds)));
         }
         return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans)
+                .withLineage(layers, spans, inheritWayBack(bounds, layers, predecessors))
                 .withReadEnds(predecessors.stream().flatMap(part -> part.readEnds.stream()))
                 .stoppingBefore(predecessors.stream().flatMap(part -> part.futureRecords.stream()))
                 .afterSkipping(predecessors.stream()
@@ -100,6 +117,30 @@ public record Checkpoint(
                 .noting(predecessors.stream()
                         .flatMap(part -> part.notes.stream())
                         .toList());
+    }
+
+    /** There is none if some of the spans were in a journal that has been replaced since. */
+    private static Optional<WayBack> inheritWayBack(Slice bounds, List<Layer> layers, List<Checkpoint> predecessors) {
+        List<TopicId> journals = predecessors.stream()
+                .flatMap(part -> part.wayBack.stream())
+                .map(WayBack::journalId)
+                .distinct()
+                .toList();
+        if (journals.size() != 1) {
+            return Optional.empty();
+        }
+        List<Layer> seen = List.of();
+        List<Span> folded = new ArrayList<>();
+        for (Checkpoint part : predecessors.stream()
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList()) {
+            seen = interleave(seen, WayBack.stateOf(part.goneBack().layersWithin(bounds)));
+            part.wayBack.stream()
+                    .flatMap(way -> way.spans().stream())
+                    .filter(span -> span.slice().overlaps(bounds))
+                    .forEach(span -> folded.add(span.narrowedTo(bounds)));
+        }
+        return Optional.of(WayBack.of(layers, seen, folded, journals.getFirst(), 0, 0));
     }
 
     /** The same state, with more input behind it. */
@@ -117,7 +158,8 @@ public record Checkpoint(
                 ReadEnd.from(newOffset, readEnds.stream()),
                 skippedTimers,
                 notBefore(newOffset, futureRecords.stream()),
-                notes);
+                notes,
+                wayBack);
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
@@ -133,14 +175,15 @@ public record Checkpoint(
                 ReadEnd.from(offset, ends),
                 skippedTimers,
                 futureRecords,
-                notes);
+                notes,
+                wayBack);
     }
 
     /** Besides those that it has. Any that its offset has passed are left out. */
     public Checkpoint stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, all, notes);
+                epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, all, notes, wayBack);
     }
 
     /** @param nonces of skips of timers that have been used */
@@ -153,7 +196,7 @@ public record Checkpoint(
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, latest, futureRecords, notes);
+                epoch, range, offset, watermark, leads, layers, spans, readEnds, latest, futureRecords, notes, wayBack);
     }
 
     /** With these notes too, unless it has their layouts. */
@@ -175,7 +218,8 @@ public record Checkpoint(
                 readEnds,
                 skippedTimers,
                 futureRecords,
-                List.copyOf(all.values()));
+                List.copyOf(all.values()),
+                wayBack);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -183,10 +227,23 @@ public record Checkpoint(
         List<Span> longer = new ArrayList<>(spans);
         boolean continues = !longer.isEmpty() && longer.getLast().epoch().equals(commits.epoch());
         longer.add(continues ? longer.removeLast().extendedTo(commits.lastCommit()) : commits);
-        return withLineage(layers, longer);
+        return withLineage(layers, longer, wayBack);
     }
 
+    /** The same state from runs that a leader has seen, with more spans on top. */
+    public Checkpoint goneBack() {
+        return wayBack.map(way -> withLineage(
+                        way.seenLayers(layers),
+                        Stream.concat(way.spans().stream(), spans.stream()).toList()))
+                .orElse(this);
+    }
+
+    /** With no way back. */
     public Checkpoint withLineage(List<Layer> newLayers, List<Span> newSpans) {
+        return withLineage(newLayers, newSpans, Optional.empty());
+    }
+
+    public Checkpoint withLineage(List<Layer> newLayers, List<Span> newSpans, Optional<WayBack> newWayBack) {
         return new Checkpoint(
                 epoch,
                 range,
@@ -198,7 +255,8 @@ public record Checkpoint(
                 readEnds,
                 skippedTimers,
                 futureRecords,
-                notes);
+                notes,
+                newWayBack);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -232,6 +290,7 @@ public record Checkpoint(
         List<Lead> ahead =
                 moved.stream().filter(segment -> segment.offset() > lowest).toList();
         return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans)
+                .withLineage(layers, spans, wayBack)
                 .afterSkipping(skippedTimers)
                 .stoppingBefore(futureRecords.stream())
                 .noting(notes);

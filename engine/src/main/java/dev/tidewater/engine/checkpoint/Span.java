@@ -24,7 +24,7 @@ public record Span(
         return new Span(term, epoch, slice.intersect(bounds), journal, seekOffset, firstCommit, lastCommit);
     }
 
-    Span extendedTo(long commit) {
+    public Span extendedTo(long commit) {
         return new Span(term, epoch, slice, journal, seekOffset, firstCommit, commit);
     }
 }

@@ -108,9 +108,16 @@ final class Collector {
             return Optional.empty();
         }
         return jobRoots()
-                .map(roots -> Stream.of(roots, savepointParts(), state.fallbacks())
+                .map(roots -> Stream.of(roots, waysBackOf(roots), savepointParts(), state.fallbacks())
                         .flatMap(Collection::stream)
                         .toList());
+    }
+
+    private static List<Checkpoint> waysBackOf(List<Checkpoint> roots) {
+        return roots.stream()
+                .filter(root -> root.wayBack().isPresent())
+                .map(Checkpoint::goneBack)
+                .toList();
     }
 
     private List<Checkpoint> savepointParts() {

@@ -2,11 +2,13 @@ package dev.tidewater.engine.lineage;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.checkpoint.WayBack;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,6 +38,7 @@ public final class Lineage {
     private final Slice slice;
     private final Admission admission;
     private final RunShelf shelf;
+    private final WayBackKeeper wayBack;
     private final Deque<Change> recent = new ArrayDeque<>();
     private long recentBytes;
     private List<Span> inherited;
@@ -55,6 +58,7 @@ public final class Lineage {
     private @Nullable List<Layer> aboveNextWorkingSet;
 
     private boolean wantsWorkingSet;
+    private boolean goesBack;
 
     public Lineage(Checkpoint start, Admission admission, RunShelf shelf) {
         this.epoch = start.epoch();
@@ -62,6 +66,7 @@ public final class Lineage {
         this.admission = admission;
         this.shelf = shelf;
         this.inherited = start.spans();
+        this.wayBack = new WayBackKeeper(start, shelf, admission.journalId());
         update(inherited.isEmpty() ? List.of() : null, start.layers());
     }
 
@@ -127,16 +132,48 @@ public final class Lineage {
         if (recent.isEmpty()) {
             return inherited;
         }
-        Change first = recent.getFirst();
-        Span own = new Span(
-                admission.term(),
-                epoch,
-                slice,
-                admission.journal(),
-                first.seekOffset(),
-                first.commit(),
-                recent.getLast().commit());
-        return Stream.concat(inherited.stream(), Stream.of(own)).toList();
+        return Stream.concat(inherited.stream(), Stream.of(spanOf(recent.getFirst(), recent.getLast())))
+                .toList();
+    }
+
+    private Span spanOf(Change first, Change last) {
+        return new Span(
+                admission.term(), epoch, slice, admission.journal(), first.seekOffset(), first.commit(), last.commit());
+    }
+
+    /** Gives a checkpoint of this epoch's latest commit its lineage. */
+    public Checkpoint describe(Checkpoint position) {
+        Checkpoint checkpoint = position.withLineage(layers, spans(), wayBack.find(layers));
+        return goesBack ? checkpoint.goneBack() : checkpoint;
+    }
+
+    /** A leader's store has the runs of one of this epoch's checkpoints. Returns whether that shortens the way back. */
+    public boolean onSeen(Checkpoint checkpoint) {
+        return !goesBack && wayBack.onSeen(checkpoint, layers);
+    }
+
+    /** Whether it lacks one of these runs, and has a way back that needs none of them. */
+    public boolean needsWayBack(List<Run> lost) {
+        return readableState.stream()
+                        .anyMatch(layer ->
+                                lost.contains(layer.run()) && !shelf.files().isLocal(layer))
+                && wayBack.find(layers)
+                        .filter(way ->
+                                way.seenLayers(layers).stream().map(Layer::run).noneMatch(lost::contains))
+                        .isPresent();
+    }
+
+    public List<Span> spansOfWayBack() {
+        return wayBack.find(layers).map(WayBack::spans).orElse(List.of());
+    }
+
+    /** Whether to describe it by its way back. Its newer runs are then no roots, so the term must end. */
+    public void goBack(boolean wanted) {
+        goesBack = wanted;
+    }
+
+    void freeze() {
+        wayBack.freeze();
     }
 
     /** Whether {@link #readableLayers} hold everything but this epoch's recent commits. */
@@ -176,6 +213,7 @@ public final class Lineage {
     }
 
     public void close() {
+        freeze();
         update(null, List.of());
         releaseFoldedFirst();
     }
@@ -190,6 +228,7 @@ public final class Lineage {
     }
 
     void oldestSpansSaved(int count, List<Layer> runs) {
+        wayBack.beforeChange(layers, inherited.subList(0, count));
         inherited = List.copyOf(inherited.subList(count, inherited.size()));
         update(null, stack(runs, layers));
     }
@@ -209,13 +248,21 @@ public final class Lineage {
     }
 
     void inheritanceSaved(List<Layer> runs) {
+        wayBack.beforeChange(layers, inherited);
         inherited = List.of();
         update(List.of(), stack(runs, layers));
     }
 
     void snapshotSaved(List<Layer> runs, long throughCommit) {
+        List<Change> saved = new ArrayList<>();
         while (!recent.isEmpty() && recent.getFirst().commit() <= throughCommit) {
-            recentBytes -= recent.removeFirst().groups().length;
+            saved.add(recent.removeFirst());
+        }
+        if (!saved.isEmpty()) {
+            long bytes =
+                    saved.stream().mapToLong(change -> change.groups().length).sum();
+            recentBytes -= bytes;
+            wayBack.beforeSnapshot(layers, spanOf(saved.getFirst(), saved.getLast()), bytes);
         }
         if (aboveNextWorkingSet != null) {
             aboveNextWorkingSet.addAll(runs);
@@ -257,6 +304,7 @@ public final class Lineage {
     }
 
     void mergeSaved(List<Layer> inputs, List<Layer> runs) {
+        wayBack.beforeChange(layers, List.of());
         // A lost run is rewritten wherever it lies.
         if (aboveNextWorkingSet != null && aboveNextWorkingSet.removeAll(inputs)) {
             aboveNextWorkingSet.addAll(runs);

@@ -8,12 +8,14 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.run.RunFiles;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -33,6 +35,8 @@ public final class RunShelf {
     private final TreeSet<Long> unsettled = new TreeSet<>();
     private final Set<String> toRewrite = new HashSet<>();
     private final Set<String> leftovers = new TreeSet<>();
+    private final PriorityQueue<Long> sparedFrom = new PriorityQueue<>();
+    private final long snapshotBytes;
     private long nextNumber;
     private boolean detachesSavepoint;
     private boolean closed;
@@ -41,6 +45,7 @@ public final class RunShelf {
         this.ports = ports;
         this.instance = instance;
         this.term = term;
+        this.snapshotBytes = settings.snapshotJournalBytes();
         this.uploadPace = new UploadPace(ports);
         this.disk = new DraftDisk(ports.disk(), uploadPace::await);
         this.files =
@@ -55,9 +60,32 @@ public final class RunShelf {
         return files;
     }
 
-    /** No run with a lower number will be added to a lineage from now on. */
+    /** No run with a lower number will be added to a lineage or its way back from now on. */
     public long settledBelow() {
+        return Math.min(firstUnfinished(), sparedFrom.isEmpty() ? Long.MAX_VALUE : sparedFrom.element());
+    }
+
+    long firstUnfinished() {
         return unsettled.isEmpty() ? nextNumber : unsettled.first();
+    }
+
+    /** Keeps the collector from this term's runs, from a number on that is not settled yet. */
+    void spareFrom(long number) {
+        sparedFrom.add(number);
+    }
+
+    void stopSparing(long number) {
+        sparedFrom.remove(number);
+    }
+
+    boolean isOwnFrom(long number, Run run) {
+        return RunName.parse(run.name())
+                .filter(name -> name.writer().equals(term) && name.number() >= number)
+                .isPresent();
+    }
+
+    long snapshotBytes() {
+        return snapshotBytes;
     }
 
     /** Keeps a file until it has been released as often as it was held. */

@@ -227,6 +227,7 @@ public final class Upkeep {
     /** The lineage stays as it is from now on, because it is about to be handed over. */
     public void freeze() {
         frozen = true;
+        lineage.freeze();
     }
 
     public void close() {

@@ -109,6 +109,11 @@ public final class Departures {
     }
 
     private Response sections(RangeState state, Request.ReadSpan read) {
+        // A range that has gone back also needs commits that are in this epoch's runs by now.
+        if (state.lineage().recent().stream()
+                .noneMatch(change -> change.commit() <= read.span().firstCommit())) {
+            return new Response.Declined("those commits have been flushed");
+        }
         List<byte[]> sections = new ArrayList<>();
         long bytes = 0;
         for (Lineage.Change change : state.lineage().recent()) {

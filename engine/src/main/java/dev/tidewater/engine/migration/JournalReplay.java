@@ -6,8 +6,10 @@ import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.LogScan;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.ArrayList;
@@ -68,6 +70,22 @@ public final class JournalReplay {
                     return new ArrayList<>();
                 })
                 .add(new Want(span, account, new ArrayList<>(), then));
+    }
+
+    /** Runs an action only if the journal answers, and has not been trimmed past any of these spans. */
+    public void ifKept(List<Span> spans, Runnable action) {
+        if (spans.isEmpty()) {
+            action.run();
+            return;
+        }
+        int index = spans.getFirst().journal();
+        ports.log().extent(new Partition(topics.journal(), index, journalId), result -> {
+            if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)
+                    && spans.stream()
+                            .allMatch(span -> span.journal() != index || span.seekOffset() >= extent.start())) {
+                ifKept(spans.stream().filter(span -> span.journal() != index).toList(), action);
+            }
+        });
     }
 
     private void scan(List<Want> wants) {

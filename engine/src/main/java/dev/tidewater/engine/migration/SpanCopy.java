@@ -103,11 +103,18 @@ final class SpanCopy {
         Set<Term> terms = new HashSet<>();
         while (begun < spans.size()
                 && (terms.size() < TERMS_AT_ONCE
-                        || terms.contains(spans.get(begun).term()))) {
+                        || terms.contains(spans.get(begun).term()))
+                && !continuesAny(spans.get(begun), spans.subList(first, begun))) {
             terms.add(spans.get(begun++).term());
         }
         awaited = begun - first;
         IntStream.range(first, begun).forEach(index -> bring(index, spans.get(index)));
+    }
+
+    /** After going back, one epoch can have left any number of spans. */
+    private static boolean continuesAny(Span span, List<Span> earlier) {
+        return earlier.stream()
+                .anyMatch(it -> it.epoch().equals(span.epoch()) && it.slice().overlaps(span.slice()));
     }
 
     private void onAllArrived() {

@@ -221,12 +221,20 @@ public sealed interface Message {
     @Case(70)
     record Challenge(@Field(1) long nonce, @Field(2) StoreChallenge challenge) implements Notice {}
 
-    /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. The same goes for damage. */
+    /**
+     * Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. The same goes for damage.
+     *
+     * @param seen those of the worker's checkpoints with a way back whose newer runs the store has
+     * @param strayed the epochs of the others, if the store has all that their ways back need
+     */
     @Case(16)
     record LostRuns(
             @Field(1) long nonce,
             @Field(2) List<Run> runs,
-            @Field(53) Optional<ScrubStatus> scrub) implements Notice {}
+            @Field(53) Optional<ScrubStatus> scrub,
+            @Field(100) List<Checkpoint> seen,
+            @Field(101) List<Epoch> strayed)
+            implements Notice {}
 
     /** Controller to worker: the operator wants the runs of the savepoint that the job started from to be rewritten now. */
     @Case(17)

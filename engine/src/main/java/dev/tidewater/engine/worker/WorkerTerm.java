@@ -24,7 +24,6 @@ import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
-import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
@@ -85,6 +84,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final StoreGuard guard;
     private final CallTrace trace;
     private final Repairs repairs;
+    private final WaysBack waysBack;
     private final Scrubber scrubber;
     private final JournalWaiver waiver;
     private final ControllerLink link;
@@ -170,6 +170,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.partCopies = new PartCopies(facilities);
         this.waiver = new JournalWaiver(committer, ranges.values());
         this.repairs = new Repairs(facilities, leftovers, committer::restatement);
+        this.waysBack = new WaysBack(committer, facilities.replay(), ranges, () -> end(Ending.FENCED));
         this.scrubber = new Scrubber(
                 facilities,
                 committer::restatement,
@@ -252,8 +253,11 @@ final class WorkerTerm implements Exchange.Handler {
             when nonce == facilities.admission().nonce() -> guard.expect(marker);
             case Message.Challenge(long nonce, StoreChallenge challenge)
             when nonce == facilities.admission().nonce() -> guard.expect(challenge);
-            case Message.LostRuns(long nonce, List<Run> runs, Optional<ScrubStatus> scrub)
-            when nonce == facilities.admission().nonce() -> repairs.onLost(runs, scrub.orElse(ScrubStatus.CLEAN));
+            case Message.LostRuns listing
+            when listing.nonce() == facilities.admission().nonce() -> {
+                repairs.onLost(listing.runs(), listing.scrub().orElse(ScrubStatus.CLEAN));
+                waysBack.onListing(listing, !guard.check().wrong());
+            }
             case Message.DetachSavepoint(long nonce)
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Quit(long nonce) when nonce == facilities.admission().nonce() -> quit(() -> {});

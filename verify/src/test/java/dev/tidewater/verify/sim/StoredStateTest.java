@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;
@@ -13,6 +12,7 @@ import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimPartition;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -190,12 +191,59 @@ class StoredStateTest extends StagedCounts {
     void aReplicaThatIsMountedUnderARunningWorkerCostsNoState() {
         var _ = snapshotToAReplicaAndLoseTheDisk();
 
-        KnownBug.expectFailure("Q8", "has lost", () -> assertRight(4));
+        assertRight(4);
+    }
+
+    @Test
+    void aReplicaCostsNoStateThoughALeaderHasHeardOfItsRunsAndTheyWereMergedManyTimes() {
+        Machine worker = cluster.workers().getFirst();
+        cluster.controllers().forEach(Machine::losePower);
+        Runnable mend =
+                cluster.store().mountReplica(worker.host(), cluster.store().copy());
+        for (int snapshot = 0; snapshot < 40; snapshot++) {
+            count(1);
+            IntStream.range(0, BLOBS / 10).forEach(key -> send("blob" + key, "fill"));
+            pass(2 * scenario.settings().snapshotAge().toSeconds());
+        }
+        cluster.controllers().forEach(cluster::boot);
+        pass(60);
+        assertThat(problems()).anyMatch(problem -> problem.contains("has lost"));
+
+        worker.losePower();
+        worker.disk().wipe();
+        mend.run();
+        cluster.boot(worker);
+        count(1);
+        pass(90);
+
+        assertRight(43);
+        assertThatTheStoreAloneHasTheCount(43);
+    }
+
+    @Test
+    void aRangeDoesNotGiveUpAStrayRunForAJournalThatHasBeenTrimmed() throws IOException {
+        NavigableMap<String, byte[]> replica = snapshotToAReplicaAndLoseTheDisk(() -> {
+            SimPartition journal = only(Cluster.TOPICS.journal());
+            cluster.controllers().forEach(cluster::boot);
+            pass(20);
+            var _ = journal.trim(journal.extent().end() - 1);
+            pass(20);
+        });
+        assertThat(problems()).anyMatch(problem -> problem.contains("has lost"));
+
+        copyBack(replica);
+
+        assertRight(4);
     }
 
     @Test
     void aRunThatWentToAReplicaCanBeCopiedBack() throws IOException {
-        NavigableMap<String, byte[]> replica = snapshotToAReplicaAndLoseTheDisk();
+        copyBack(snapshotToAReplicaAndLoseTheDisk());
+
+        assertRight(4);
+    }
+
+    private void copyBack(NavigableMap<String, byte[]> replica) throws IOException {
         Store store = cluster.store().connect("operator");
         for (String name : replica.keySet()) {
             if (name.endsWith(".run") && store.size(name).isEmpty()) {
@@ -203,11 +251,13 @@ class StoredStateTest extends StagedCounts {
             }
         }
         pass(60);
-
-        assertRight(4);
     }
 
     private NavigableMap<String, byte[]> snapshotToAReplicaAndLoseTheDisk() {
+        return snapshotToAReplicaAndLoseTheDisk(() -> {});
+    }
+
+    private NavigableMap<String, byte[]> snapshotToAReplicaAndLoseTheDisk(Runnable beforeTheLoss) {
         Machine worker = cluster.workers().getFirst();
         cluster.controllers().forEach(Machine::losePower);
         NavigableMap<String, byte[]> replica = cluster.store().copy();
@@ -215,6 +265,7 @@ class StoredStateTest extends StagedCounts {
         count(1);
         pass(3 * scenario.settings().snapshotAge().toSeconds());
         assertThat(counts()).isEqualTo(upTo(3));
+        beforeTheLoss.run();
 
         worker.losePower();
         worker.disk().wipe();

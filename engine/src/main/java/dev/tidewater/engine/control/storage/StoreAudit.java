@@ -122,6 +122,7 @@ public final class StoreAudit {
             }
             borrowed.ifPresent(id -> renewClaim(id, marker.orElseThrow().generation(), objects.keySet()));
             boolean shared = guard.isShared();
+            Sightings sightings = Sightings.of(roots, run -> !listed.test(run) || isIn(objects, run), shared);
             // A deposed leader's roots are old. It would miss real losses, and take what its successor has collected
             // for lost.
             context.decisions().whenConfirmed(() -> {
@@ -129,7 +130,7 @@ public final class StoreAudit {
                 wrongReportsAudited = wrongReportsBefore;
                 if (shared || !found.isEmpty()) {
                     ScrubStatus scrub = scrubStatus();
-                    audience.forEach(member -> tell(member, found, scrub));
+                    audience.forEach(member -> tell(member, found, scrub, sightings));
                 }
                 reportSavepointLosses(ofParts);
             });
@@ -251,6 +252,10 @@ public final class StoreAudit {
         context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, _ -> {});
     }
 
+    private static boolean isIn(Map<String, Long> objects, Run run) {
+        return Long.valueOf(run.size()).equals(objects.get(run.name()));
+    }
+
     private static List<Loss> lossesOf(List<Checkpoint> roots, Map<String, Long> objects, Predicate<Run> listed) {
         List<Loss> found = new ArrayList<>();
         for (Checkpoint root : roots) {
@@ -305,7 +310,7 @@ public final class StoreAudit {
     }
 
     /** The runs of a worker's own ranges come first. The others differ from one notice to the next, so all get their turn. */
-    private void tell(Member member, List<Loss> found, ScrubStatus scrub) {
+    private void tell(Member member, List<Loss> found, ScrubStatus scrub, Sightings sightings) {
         List<Loss> order = new ArrayList<>(found);
         Collections.shuffle(order, context.ports().random());
         List<Range> own = found.isEmpty()
@@ -317,7 +322,18 @@ public final class StoreAudit {
                 .distinct()
                 .limit(MAX_RUNS_PER_NOTICE)
                 .toList();
+        List<Epoch> epochs = roster.reportOf(member.term()).stream()
+                .flatMap(report -> report.restatement().checkpoints().stream())
+                .map(Checkpoint::epoch)
+                .toList();
         context.exchange()
-                .send(member.address(), new Message.LostRuns(member.admission().nonce(), runs, Optional.of(scrub)));
+                .send(
+                        member.address(),
+                        new Message.LostRuns(
+                                member.admission().nonce(),
+                                runs,
+                                Optional.of(scrub),
+                                sightings.seenOf(epochs),
+                                sightings.strayedOf(epochs)));
     }
 }

@@ -174,6 +174,10 @@ public final class Committer {
         journal.waive();
     }
 
+    public boolean isJournaling() {
+        return !journal.isWaived();
+    }
+
     /** Only once the journal is waived. Otherwise the term is fenced, and its finisher resumes the output. */
     public void resume(Resumption resumption) {
         publisher.resume(resumption);

@@ -206,7 +206,7 @@ public final class Processor {
 
     /** As of the last commit sealed. */
     Checkpoint checkpoint() {
-        return sealed.withLineage(state.lineage().layers(), state.lineage().spans());
+        return state.lineage().describe(sealed);
     }
 
     /** The latest checkpoint that needs no journal. There is none until it has saved what it inherited. */

@@ -71,6 +71,15 @@ public final class TwinChecker {
     }
 
     private void check(Checkpoint checkpoint) {
+        checkTwins(checkpoint);
+        checkpoint
+                .wayBack()
+                .filter(way -> way.journalId().equals(cluster.kafka().idOf(Cluster.TOPICS.journal())))
+                .ifPresent(_ -> checkTwins(checkpoint.goneBack()));
+        listener.accept(checkpoint);
+    }
+
+    private void checkTwins(Checkpoint checkpoint) {
         checkpoint.layers().forEach(layer -> {
             if (!cluster.store().names().contains(layer.run().name())
                     && !cluster.store().lost().contains(layer.run().name())) {
@@ -83,6 +92,5 @@ public final class TwinChecker {
                 throw new Violation("P8", "the journal has been trimmed past " + span + " of " + checkpoint);
             }
         }
-        listener.accept(checkpoint);
     }
 }

@@ -1,0 +1,126 @@
+package dev.tidewater.engine.lineage;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.checkpoint.WayBack;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one lineage's {@link WayBack}, from the first change of its layers until a leader has seen the last. */
+final class WayBackKeeper {
+    /** So many spans are kept apart however small they are, so that each can be let go of as soon as its runs are seen. */
+    private static final int SEPARATE_SPANS = 4;
+
+    /** Spans get longer as they get many, since every restatement has them all. */
+    private static final int SPANS_PER_STEP = 256;
+
+    private final RunShelf shelf;
+    private final TopicId journalId;
+    private final List<Span> spans = new ArrayList<>();
+    private @Nullable List<Layer> seen;
+    private long lastSpanBytes;
+    private long version;
+    private long seenVersion = -1;
+    private long settledBelow;
+
+    /** News of a version comes late, when merges may have replaced its runs. So none from this number on may be collected. */
+    private long sparedFrom;
+
+    private boolean frozen;
+
+    WayBackKeeper(Checkpoint start, RunShelf shelf, TopicId journalId) {
+        this.shelf = shelf;
+        this.journalId = journalId;
+        start.wayBack().filter(way -> way.journalId().equals(journalId)).ifPresent(way -> {
+            begin(way.seenLayers(start.layers()));
+            spans.addAll(way.spans());
+        });
+    }
+
+    Optional<WayBack> find(List<Layer> present) {
+        return Optional.ofNullable(seen)
+                .map(layers -> WayBack.of(present, layers, spans, journalId, version, settledBelow));
+    }
+
+    /** @param folded the inherited spans that the new runs replace */
+    void beforeChange(List<Layer> present, List<Span> folded) {
+        if (seen == null) {
+            begin(WayBack.stateOf(present));
+        }
+        version++;
+        settledBelow = shelf.firstUnfinished();
+        spans.addAll(folded);
+    }
+
+    /** A new owner holds a whole span in memory, so they are joined only up to a snapshot's size. */
+    void beforeSnapshot(List<Layer> present, Span own, long bytes) {
+        beforeChange(present, List.of());
+        if (spans.size() >= SEPARATE_SPANS
+                && spans.getLast().epoch().equals(own.epoch())
+                && lastSpanBytes + bytes <= shelf.snapshotBytes() * (1 + spans.size() / SPANS_PER_STEP)) {
+            spans.add(spans.removeLast().extendedTo(own.lastCommit()));
+            lastSpanBytes += bytes;
+        } else {
+            spans.add(own);
+            lastSpanBytes = bytes;
+        }
+    }
+
+    /** Takes a leader's word that its store has the runs of a checkpoint that this epoch has restated. Returns whether that is news. */
+    boolean onSeen(Checkpoint checkpoint, List<Layer> present) {
+        WayBack way = checkpoint.wayBack().orElseThrow();
+        List<Layer> layers = WayBack.stateOf(checkpoint.layers());
+        if (seen == null || frozen || way.version() <= seenVersion || !areSpared(layers, seen, present)) {
+            return false;
+        }
+        seenVersion = way.version();
+        shelf.stopSparing(sparedFrom);
+        if (seenVersion == version) {
+            seen = null;
+            spans.clear();
+            return true;
+        }
+        seen = layers;
+        sparedFrom = way.runsSettledBelow();
+        shelf.spareFrom(sparedFrom);
+        // A span that has grown since stays whole. It does no harm to apply changes again, as long as all later ones
+        // follow.
+        while (!spans.isEmpty() && way.spans().contains(spans.getFirst())) {
+            spans.removeFirst();
+        }
+        return true;
+    }
+
+    /** From now on it stays as it is. */
+    void freeze() {
+        if (seen != null && !frozen) {
+            shelf.stopSparing(sparedFrom);
+        }
+        frozen = true;
+    }
+
+    private void begin(List<Layer> layers) {
+        seen = layers;
+        settledBelow = shelf.firstUnfinished();
+        sparedFrom = settledBelow;
+        if (!frozen) {
+            shelf.spareFrom(sparedFrom);
+        }
+    }
+
+    /** An inherited run is spared only while some root has it. */
+    private boolean areSpared(List<Layer> layers, List<Layer> earlier, List<Layer> present) {
+        Set<Run> roots = Stream.concat(earlier.stream(), present.stream())
+                .map(Layer::run)
+                .collect(Collectors.toSet());
+        return layers.stream().map(Layer::run).allMatch(run -> roots.contains(run) || shelf.isOwnFrom(sparedFrom, run));
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.migration.JournalReplay;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.worker.committing.Committer;
+import dev.tidewater.engine.worker.processing.HeldRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Acts on what the leader's listings say of a term's newer runs. Those that it has seen need no way back any more. If one is
+ * in no store and on no disk, the range restates its way back as its lineage, and the term ends, so that a failover rebuilds it.
+ */
+final class WaysBack {
+    private static final Logger LOG = LoggerFactory.getLogger(WaysBack.class);
+
+    /** A worker that has a copy of the run uploads it at the first. */
+    private static final int NOTICES_UNTIL_GOING_BACK = 3;
+
+    private final Committer committer;
+    private final JournalReplay replay;
+    private final Map<Epoch, HeldRange> ranges;
+    private final Runnable endTerm;
+    private final Map<Epoch, Integer> notices = new HashMap<>();
+    private boolean ending;
+
+    WaysBack(Committer committer, JournalReplay replay, Map<Epoch, HeldRange> ranges, Runnable endTerm) {
+        this.committer = committer;
+        this.replay = replay;
+        this.ranges = ranges;
+        this.endTerm = endTerm;
+    }
+
+    /** @param mayEnd false if this worker could not join again */
+    void onListing(Message.LostRuns listing, boolean mayEnd) {
+        for (Checkpoint seen : listing.seen()) {
+            if (lineageOf(seen.epoch()).filter(lineage -> lineage.onSeen(seen)).isPresent()) {
+                committer.restateSoon();
+            }
+        }
+        notices.keySet().retainAll(listing.strayed());
+        for (Epoch epoch : listing.strayed()) {
+            if (notices.merge(epoch, 1, Integer::sum) >= NOTICES_UNTIL_GOING_BACK && mayEnd) {
+                // Going back gives up the lost run, so it must be sure to succeed.
+                findNeedy(epoch, listing.runs())
+                        .ifPresent(needy -> replay.ifKept(
+                                needy.spansOfWayBack(),
+                                () -> findNeedy(epoch, listing.runs()).ifPresent(lineage -> goBack(epoch, lineage))));
+            }
+        }
+    }
+
+    private Optional<Lineage> findNeedy(Epoch epoch, List<Run> lost) {
+        return lineageOf(epoch).filter(lineage -> committer.isJournaling() && lineage.needsWayBack(lost));
+    }
+
+    private void goBack(Epoch epoch, Lineage lineage) {
+        LOG.warn(
+                "{} needs a run that never reached the job's store. This term ends, and the range is rebuilt from the journal",
+                epoch);
+        lineage.goBack(true);
+        committer.restateNow();
+        if (!ending) {
+            ending = true;
+            committer.afterNextCommit(this::end);
+        }
+    }
+
+    /** If the journal was lost meanwhile, only this term can save what its other ranges have. */
+    private void end() {
+        if (committer.isJournaling()) {
+            endTerm.run();
+        } else {
+            ranges.keySet().forEach(epoch -> lineageOf(epoch).ifPresent(lineage -> lineage.goBack(false)));
+            committer.restateNow();
+        }
+    }
+
+    private Optional<Lineage> lineageOf(Epoch epoch) {
+        return Optional.ofNullable(ranges.get(epoch))
+                .flatMap(HeldRange::whileOpen)
+                .map(open -> open.state().lineage());
+    }
+}
