@@ -33,10 +33,11 @@ All five were shown in the test kit, or with a codec alone.
 ## Attacked
 The fixes of 1 and 3 broke sound jobs: see [J1](bug-J1-sorted-sets-broke-sound-types.md) and [J2](bug-J2-fingerprint-needs-a-hash.md).
 Encoding and printing a decoded Avro record, Protobuf message or Jackson tree changed no fingerprint. A class of the job's own that fills a cache in a plain field is still taken for changed, and the error now says to make that field `transient`.
-In a stage with `OnFailure.DEAD_LETTER`, that error made dead letters of sound records. It is now a `SharedRecordException`, which blocks the range in any stage, also if it is wrapped
-(`aRecordThatABranchHasChangedIsNoDeadLetter` fails without that). A function of the job's that catches it around its own output, and drops it, still hides it.
+In a stage with `OnFailure.DEAD_LETTER`, that error made dead letters of sound records. It is now a `SharedRecordError`, which blocks the range in any stage, also if it is wrapped
+(`aRecordThatABranchHasChangedIsNoDeadLetter` fails without that). A function of the job's that catches `Throwable` around its own output, and drops it, still hides it.
 
 Code that sorts the sets of a map's stored keys is refused. But the refusal said to use a new name, which would have given up the state. It now names `withUnsortedSets()`
 (`codeThatWouldNotFindUnsortedKeysIsRefusedAndToldWhatToAdd`). Sets in values and outputs are sorted with no refusal.
 
 The longest lifetime that `Ttl` allows fits its 45 bits, in a value and in a map (`theLongestTimeToLiveIsStoredWhole`).
+With the rule for that refusal taken out, its test failed. But an ordinary `catch`, or a wrapper with a long message, hid it: see [Z11](bug-Z11-function-hides-a-changed-record.md).

@@ -18,3 +18,4 @@ It stands still only during an attempt, and does what it has put off as soon as 
 ## Attacked
 By reading, a worker takes an attempt's checkpoints only after a commit that follows the request, also for `--stop`, and no checkpoint is kept from one attempt to the next. So nothing that is collected between attempts can be in a savepoint.
 200 seeds of each of the four jobs with savepoints passed.
+With the fix taken out, both tests failed. The journal was also trimmed when the controllers were killed while the savepoint waited, and the next leader took it up.

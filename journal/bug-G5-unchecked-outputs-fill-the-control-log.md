@@ -15,3 +15,6 @@ if its topic is gone, or on an operator's order. So this can hide a loss without
 
 ## Test
 `WideOutputsTest` fails without the limit on the control log. No test covers the limit on searches, and no large fleet was restarted on real processes.
+
+## Attacked
+With the limit on the control log taken out, the test failed with the same 509,370 bytes. The limit held when the fleet restarted three times and the controllers once, all while the output was offline. The limit on searches still has no test.

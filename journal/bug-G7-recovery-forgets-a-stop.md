@@ -14,3 +14,6 @@ Before the savepoint's manifest, the leader uploads the note `INSTANCE.stopped.S
 
 ## Test
 `StopAtSavepointTest.aStopOutlastsTheRecoveryOfTheControlLogFromAnOlderCopy` had 120 results for 60 without the fix.
+
+## Attacked
+With the fix taken out, its test failed. The stop held through two recoveries in a row. A stop that was given up before it was final left no note, and the recovered job went on.

@@ -13,3 +13,6 @@ The leader now asks for the confirmed end of each partition that has had a loss,
 
 ## Test
 `LostTailsTest.aDeeperLossAfterAnAcceptedOneIsReported` found no problem in the status without the fix.
+
+## Attacked
+With the fix taken out, its test failed. In the simulator, a third loss was reported too. So was a second one after every node had restarted, one while all were down, and one after the output had grown again.

@@ -15,3 +15,6 @@ A skip, or a change of producer id, waits for the limit and for the greatest lea
 
 ## Test
 `LateOutputTest.aSkippedRecordDoesNotComeLateThoughTheJournalsBrokerWasMinutesAhead` and `HeldBackOutputTest.aStampThatGrewOldInASuspendedMachineDoesNotProveABrokersWrongClockRight`. Both failed before.
+
+## Attacked
+Each half of the fix was taken out, and its test failed. The skipped record did not come late with the journal's broker ahead by 61, 150, 300, 300.5, 302, 310 or 590 s.

@@ -14,3 +14,6 @@ A topic's policy still decides about state that is over a day old and within the
 
 ## Test
 `ShortExpiryIT.aSearchDoesNotBelieveThatStateIfCompactionHasBeenTurnedOff` failed before.
+
+## Attacked
+With the fix taken out, its test failed. On a real broker the state was not believed either when the policy went on from `delete` to `compact,delete`, with no limit on retention.

@@ -14,3 +14,6 @@ A lower number than was found before counts only if all brokers but one say that
 
 ## Test
 `GrownOutputTest.aBrokerThatHasNotHeardOfTheGrowthDoesNotEndTheWait` failed before. `theWaitEndsIfTheTopicIsCreatedAgainWithTheOldNumber` covers the other case.
+
+## Attacked
+With the fix taken out, its test failed. The wait also held when all nodes were killed and started again four times while the broker was behind.

@@ -15,3 +15,6 @@ A worker that finds the probe's file probes again, which deletes it. The collect
 
 ## Test
 `CollectionRacesTest.theProbeOfADiskThatACrashLeftBehindIsDeleted` and `aCopyOfTheControlStateThatLandsLateIsDeleted`. Both fail without the fix, and the three seeds pass with it.
+
+## Attacked
+With the fix taken out, both tests failed. Five late copies at once were all deleted, and `--recover-job` then worked from the one that was left. The copy that the recovered job made replaced it. A job's name cannot make a run pass for a copy, since an instance has no dots.

@@ -13,3 +13,6 @@ An answer ends the wait only for topics that its question named. It costs nothin
 
 ## Test
 `KafkaSecurityIT.soDoesItIfTheAppendComesDuringTheHandshake` fails with the same words without the fix. The first test is unchanged.
+
+## Attacked
+With the fix taken out, its test failed. The append also succeeded when it came 1.3 s after the client was made, in place of 0.6 s.

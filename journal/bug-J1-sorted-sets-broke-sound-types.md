@@ -15,3 +15,6 @@ It does not cover a mapper that is told to read every `Set` as a `LinkedHashSet`
 
 ## Test
 `SilentMistakesTest.anEnumSetIsWrittenAsAnyOtherSetIs`, `setsWithinSetsDoNotDoubleTheWorkAtEachLevel` and `aSetThatIsReadBackInOrderKeepsThatOrder` fail without the fix.
+
+## Attacked
+With the fix taken out, all three tests failed. Two more sound types could not be written: see [Z12](bug-Z12-sets-that-only-their-field-can-write.md).

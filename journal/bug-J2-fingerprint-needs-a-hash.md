@@ -13,3 +13,6 @@ A part that cannot be hashed ends the fingerprint, and a fingerprint that differ
 
 ## Test
 `SilentMistakesTest.aRecordWithNoUsableHashReachesEveryBranch` fails in all three ways without the fix.
+
+## Attacked
+With the fix taken out, the test failed in all three ways. A record with a collection that cannot be iterated reached both branches, and a change to a field before that collection was still seen.

@@ -14,3 +14,6 @@ So a restore from 0.1, or from an import without `--bootstrap`, needs one more o
 
 ## Test
 `StoredStateTest.aSavepointWithNoTopicIdIsNotRestoredUnaskedOnAnotherTopic` failed before the fix. `aSavepointWithNoTopicIdIsRestoredOnAnOperatorsWord` and `OldSavepointsTest`, with real savepoints of 0.1, take the way on.
+
+## Attacked
+With the fix taken out, its test failed. `--same-input` was ignored when it came with `--fresh-input`: see [Z13](bug-Z13-same-input-was-overruled.md).

@@ -15,3 +15,6 @@ A busy job still stops some 20 s into an outage of its store, since its memory i
 
 ## Test
 `SlowStoreIT` was expected to fail, and passes. `PatienceTest` has the fall.
+
+## Attacked
+With a limit that never grows, `SlowStoreIT` failed. Fifty quick reads between the two tries did not make the limit fall too early. Slow writes were not tried.

@@ -14,3 +14,6 @@ That is one new event in the control log, which only such a start writes and whi
 
 ## Test
 `StoredStateTest.whatAControllerUploadedBeforeItDiedInARepartitioningIsCollected` was expected to fail, and passes.
+
+## Attacked
+With the fix taken out, its test failed. When two controllers in a row died after their first upload, both runs were collected and the count was right.

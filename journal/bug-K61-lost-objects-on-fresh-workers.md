@@ -14,3 +14,6 @@ The drill itself is as it was. Workers now find a damaged local copy unasked ([K
 
 ## Test
 `LossesIT.aWorkerThatWasNeverRestartedMendsLostRunsAndThenARestartedOneMendsDamagedOnes`.
+
+## Attacked
+With a worker that never uploads a lost run again, the test failed, since its wait of two minutes ran out. It passed with the upload. No other fault was tried.

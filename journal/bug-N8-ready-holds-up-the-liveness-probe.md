@@ -18,3 +18,4 @@ On real processes, with forty callers of `/v1/ready`, each liveness probe now to
 
 ## Attacked
 By reading, nothing that an open route calls waits for the engine. Nothing broke.
+With `hasJoined` waiting for the engine again, `ProbesTest` failed. It passed with 200 requests for `/v1/ready` sent at once on one connection.

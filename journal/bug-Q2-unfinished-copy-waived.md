@@ -16,3 +16,4 @@ The option no longer has any bearing on that refusal. Whoever cannot copy again,
 
 ## Attacked
 By reading, every copy goes to a topic of another name, so the refusal also covers a savepoint that has no topic ids.
+With the fix taken out, its test failed. The refusal held with every other option of a start given, on a topic with twice the partitions. It did not hold from a second savepoint of the same stop: see [Z14](bug-Z14-unfinished-copy-of-another-savepoint.md).

@@ -14,3 +14,6 @@ Whoever filters an export on purpose keeps those two lines and corrects the coun
 
 ## Test
 `ImportTest.theMiddleOfAnExportAloneIsRefused` failed before the fix.
+
+## Attacked
+With the fix taken out, its test failed. An export was cut into three files. The first or the last alone, any two of them, and all three with the middle one twice were refused. All three together were imported.

@@ -19,3 +19,6 @@ What it does not cover: `savepoint list` reads no runs, so "complete" means that
 
 ## Test
 `StoredStateTest.noJobStartsFromASavepointThatWasDamagedAfterItsJobEnded` failed before the fix. `aJobThatSkipsTheCheckWaitsAtTheDamageAndGoesOnOnceThatIsMended` has the option.
+
+## Attacked
+With the fix taken out, its test failed. Damage in the last bytes of a run refused the start too. So did a damaged run of a stage that is repartitioned, which this check leaves out.

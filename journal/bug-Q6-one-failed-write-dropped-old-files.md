@@ -15,3 +15,6 @@ A disk that stays full still gives up files that may be the last good copies, un
 
 ## Test
 `StoredStateTest.aDiskThatRefusesWritesForAMomentKeepsItsOldFiles` failed before the fix. `aDiskThatStaysFullGivesUpItsOldFiles` has the other case.
+
+## Attacked
+With the fix taken out, its test failed. Three refused writes in a row, once a minute, did not make the worker drop its old files. It kept them for three minutes, just as it did in a run with no refusals.

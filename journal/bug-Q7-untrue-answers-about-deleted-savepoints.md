@@ -16,3 +16,6 @@ A savepoint with a deletion's mark is not reported as gone. `savepoint delete --
 
 ## Test
 `StoredStateTest.aSavepointWhoseDeletionWasRefusedIsNotReportedAsGone` and `ImportTest.aSavepointThatHasVanishedIsGivenUpOnlyByForce` failed before the fix.
+
+## Attacked
+With the fix taken out, both tests failed. A savepoint whose deletion had been refused, and whose objects were then all removed, was reported as gone.

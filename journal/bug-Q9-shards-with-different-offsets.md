@@ -13,3 +13,6 @@ The hash that they compare now covers all the offsets, except with `--start earl
 
 ## Test
 `ImportTest.shardsThatWereGivenDifferentOffsetsAreNotJoined`. Without the fix those shards were joined.
+
+## Attacked
+With the fix taken out, its test failed. A shard with `--start earliest` was not joined to one that had been given the same offsets in a list.

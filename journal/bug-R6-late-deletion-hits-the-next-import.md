@@ -14,3 +14,6 @@ So an import that is given up with `savepoint delete --force` needs a new id. A 
 
 ## Test
 `ImportTest.aLateRequestOfADeletionDoesNotHarmTheNextImport` was expected to fail. It now checks the refusal, and that another id works.
+
+## Attacked
+With the fix taken out, its test failed. The id of an import that was given up after one of its two shards was refused too.

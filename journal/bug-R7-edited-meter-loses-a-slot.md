@@ -17,3 +17,4 @@ The import still trusts a job's codec to write all that it reads. Until a meter'
 
 ## Attacked
 By reading, `encode` now writes every field that `decode` sets, for a meter of either version, and its buffer has room for them. Nothing was found.
+With the fix taken out, its test failed. A meter with the largest possible slot came back equal in every field, and gave the same bytes again.

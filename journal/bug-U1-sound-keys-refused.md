@@ -14,3 +14,6 @@ The cost is that such a job needs the option with each new jar, and to start fro
 
 ## Test
 `FieldChangesTest.anOperatorCanVouchForKeysThatDecodeToAnotherForm`. Run again on real processes with the option, the job started from that savepoint and was healthy.
+
+## Attacked
+With the fix taken out, its test failed. The option is for one stage: `--skip-trial` with another stage's `:keys`, with no stage, or misspelt did not lift the refusal.

@@ -24,3 +24,4 @@ Run again on real processes, no result of the first job was "unknown", and the s
 
 ## Attacked
 What the copy still shares (properties, ports, files, and a native library that it could load first) reached every job. Since K41 a job is copied only if its provider allows that. A provider that allows it must keep clear of them.
+With the copy built from the job's own class loader, the test failed. Two copies in a row each had a loader of their own, and the calling thread got its loader back.

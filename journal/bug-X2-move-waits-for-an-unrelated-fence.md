@@ -16,3 +16,6 @@ It costs nothing. A move whose handover is lost within that time still waits.
 
 ## Test
 `OpenRequestsTest.aMoveJustAfterAChangeOfLeaderHoldsNoRequestBack` and `norDoesOneJustAfterAnotherRangesOwnerWasFenced` fail without the fix. `aMoveAfterAFailoverPassesTheWaitOn` has the wait that must stay.
+
+## Attacked
+With the fix taken out, its two tests failed, and with no wait passed on in a handover the third did. The wait after a failover also outlasted a rescale to three workers and one back to a single worker.

@@ -15,3 +15,6 @@ The cost is that such a reader can now stop the stage's views, until an upgrade 
 
 ## Test
 `DeadlyCallsTest.aViewThatHangsForManyKeysCostsOnlyAFewRestarts` and `soDoesOneThatExhaustsTheHeapForManyKeys` fail without the fix.
+
+## Attacked
+With the limit of three keys taken out, both tests failed, and with deaths counted for each key the second did. The limit held when the controllers were killed and started again after each read.

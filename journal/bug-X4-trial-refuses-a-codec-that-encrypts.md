@@ -15,3 +15,6 @@ A codec whose bytes depend on something that decoding loses, such as the order o
 
 ## Test
 `FieldChangesTest.aCodecThatNeverWritesTheSameBytesTwiceIsNotRefusedForThat` fails without the fix.
+
+## Attacked
+With the fix taken out, its test failed. A salting codec that cannot decode what is stored, as with a wrong key, was still refused.

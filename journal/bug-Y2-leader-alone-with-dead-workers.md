@@ -16,3 +16,6 @@ It adds a flag to the control log's batches, which an older standby ignores and 
 
 ## Test
 `SickMembersTest.aStandbyTakesOverFromALeaderWhoseSideOfACutHasDied` fails without the fix.
+
+## Attacked
+With the fix taken out, its test failed. The standby also took over when the leader's workers were paused one by one, six seconds apart, and stayed paused.

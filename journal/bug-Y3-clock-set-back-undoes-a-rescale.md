@@ -15,3 +15,6 @@ No leader can tell which of the two clocks was wrong. So if a clock is set back 
 
 ## Test
 In `OperationsTest`, `aClockThatIsSetBackDoesNotUndoAnOperatorsRescale` and `aScheduleGoesOnAfterARescaleUnderAClockThatWasAhead` fail without the fix. `whatAScheduleDidUnderAClockThatWasAheadIsUndone` keeps what C13 gained.
+
+## Attacked
+With the fix taken out, its two tests failed. The operator's size also stood when the controllers restarted under the wrong clock, and a second rescale under that clock stood once it was put right.

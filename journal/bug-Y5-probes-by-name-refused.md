@@ -14,3 +14,6 @@ Those routes answer under any name. A page whose name was rebound can so learn t
 
 ## Test
 `DefencesTest.aProbeMayComeByAnyName` fails without the fix.
+
+## Attacked
+With the fix taken out, its test failed. Under a foreign name, `..` in the path, plain or encoded, a doubled slash, a query that names an open route, an absolute URL and a `POST` to an open route all got no answer of 200.

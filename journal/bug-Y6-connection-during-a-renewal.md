@@ -13,3 +13,6 @@ Once the connection is listed, `secure` starts again if the authorities have cha
 
 ## Test
 `MutualTlsTest.aConnectionThatIsAcceptedDuringARenewalDoesNotKeepTheOldAuthority` renews between the two steps, and fails without the fix.
+
+## Attacked
+With the fix taken out, its test failed. It also passed with three renewals between the two steps.

@@ -24,3 +24,4 @@ A cluster that lets any client read everything needs no secret, and its calls ar
 ## Attacked
 The framing was read, and nothing broke. Each key serves one direction of one call, frames cannot be reordered or dropped, and an end of the wire is an error.
 While the option is being added, a waiting broker without it takes a caller's random number for an id. It asks only the voters and replicas that it knows, so that is harmless.
+With the secret ignored, two tests of `PeerSecretTest` failed. A caller that had the secret but spoke as a witness, as a call that is sent back would, was given nothing.

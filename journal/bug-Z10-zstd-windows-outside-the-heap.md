@@ -16,3 +16,6 @@ The windows that are kept so come to 160 MiB at most. One more can be in use for
 
 ## Test
 In `FetchedRecordsTest`, `openBatchesTakeLittleMemoryOutsideTheHeap` measures 513 MiB without the fix and allows 256. `batchesWithAWideWindowAreOpenOneAtATimeAndEachHasItsTurn` fails without it too. `aWideWindowCannotHideBehindANarrowFrame` covers the headers.
+
+## Attacked
+With a wide batch counted as one, the two tests failed, the first with 513 MiB. Three partitions with wide windows and five with narrow ones asked once a second for 40 s, and each got through eight batches.

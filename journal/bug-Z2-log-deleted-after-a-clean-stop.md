@@ -18,4 +18,5 @@ A disk that is not proven loses that mark, so Kafka treats its broker as one tha
 `StaleDiskIT.aLogThatWasDeletedAfterACleanStopIsNotElectedWhileItCatchesUp` loses records without the fix.
 
 ## Attacked
-By reading, the mark is removed and flushed before Kafka starts, on every path of an unproven disk. Nothing was run.
+By reading, the mark is removed and flushed before Kafka starts, on every path of an unproven disk.
+On real brokers, the test lost records with the fix taken out. Nothing was lost when the emptied broker was stopped in good order and started a second time before the leader crashed.

@@ -17,3 +17,4 @@ It goes by the states that this kind of timer works on. That costs nothing.
 
 ## Attacked
 Every operator's tags were compared with the names of its states, by reading, and each is covered.
+With the fix taken out, both tests failed. No leftover timer fired with a state named `silence`, `silence.w` or `silence.left` either.

@@ -22,4 +22,4 @@ The codec, the metering job and the import read with that check off, also with a
 So do `EventCodecTest.ignoresUnknownFieldsWhateverOtherEventsHaveHad` and two tests of `JsonValuesTest`.
 
 ## Attacked
-The change was read, and nothing was found. No new case was run.
+With the fix taken out, all six tests failed. 30,000 records with colliding names in a tree, in maps within a set and in unknown fields were read and written again.

@@ -18,3 +18,4 @@ Free places are held for the partitions that have been turned away, in that orde
 
 ## Attacked
 By reading, a partition that is first in line gets the next free place, and one that stops asking loses its turn after ten seconds. Nothing broke.
+With the fix taken out, its test failed. Eight partitions, three of them with wide windows, asked once a second for 40 s. Each got through eight batches.

@@ -18,4 +18,4 @@ Flushes, merges and loads that are under way still hold a few such values each, 
 Both tests of `LargeValuesTest` fail without the fix. In the first reproduction, run again twice, the worker lived and all results came. So it did with 60 values of 7,000,000 bytes.
 
 ## Attacked
-The change was read, and nothing was found. No new case was run.
+With the fix taken out, both tests failed. The buffers were also let go in three commits in a row, each of which wrote a large value twice. No real process was run.

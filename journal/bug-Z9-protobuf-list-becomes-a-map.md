@@ -18,4 +18,4 @@ It costs a few more characters in a description. State that only codecs without 
 `DescribedFieldsTest.aProtobufListCannotBecomeAMapWhichWouldDropItsRepeats`. Without the fix that change met no obstacle. `theDescriptionsNeverChange` gained the two marks.
 
 ## Attacked
-The change was read, and nothing was found. No new case was run.
+With the fix taken out, its test failed. The change was refused inside a repeated message too, with the field and its entry renamed. The renaming alone was accepted.

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
@@ -19,10 +20,12 @@ import com.fasterxml.jackson.databind.ser.impl.StringCollectionSerializer;
 import com.fasterxml.jackson.databind.ser.std.CollectionSerializer;
 import com.fasterxml.jackson.databind.ser.std.EnumSetSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;
@@ -47,6 +50,9 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     /** The elements of one value's sets. Without it, each set within a set would double the work. */
     private static final class Written {
         final IdentityHashMap<@Nullable Object, byte[]> json = new IdentityHashMap<>();
+
+        /** The sets that are being sorted. An element can lead back to one, by a field that the set's own field leaves out. */
+        final Set<Object> open = Collections.newSetFromMap(new IdentityHashMap<>());
     }
 
     private final ObjectMapper mapper;
@@ -134,12 +140,23 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     private List<@Nullable Object> sorted(Object set, SerializerProvider provider) throws IOException {
         Written written = provider.getAttribute(Written.class) instanceof Written earlier ? earlier : new Written();
         provider.setAttribute(Written.class, written);
+        if (!written.open.add(set)) {
+            return new ArrayList<>((Collection<?>) set);
+        }
+        try {
+            return sorted((Collection<?>) set, written);
+        } finally {
+            written.open.remove(set);
+        }
+    }
+
+    private List<@Nullable Object> sorted(Collection<?> set, Written written) throws IOException {
         ObjectWriter writer = mapper.writer().withAttribute(Written.class, written);
         List<Element> elements = new ArrayList<>();
-        for (Object value : (Collection<?>) set) {
+        for (Object value : set) {
             byte[] json = written.json.get(value);
             if (json == null) {
-                json = writer.writeValueAsBytes(value);
+                json = jsonOf(value, writer);
                 written.json.put(value, json);
             }
             elements.add(new Element(value, json));
@@ -148,5 +165,18 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
         List<@Nullable Object> sorted = new ArrayList<>();
         elements.forEach(element -> sorted.add(element.value));
         return sorted;
+    }
+
+    /** Stored keys are in the order of their elements' own JSON, so the field's serializer is only for those that have none. */
+    private byte[] jsonOf(@Nullable Object element, ObjectWriter writer) throws IOException {
+        try {
+            return writer.writeValueAsBytes(element);
+        } catch (InvalidDefinitionException e) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (JsonGenerator out = mapper.createGenerator(bytes)) {
+                plain.serialize(Collections.singletonList(element), out, mapper.getSerializerProviderInstance());
+            }
+            return bytes.toByteArray();
+        }
     }
 }

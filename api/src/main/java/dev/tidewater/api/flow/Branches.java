@@ -17,7 +17,7 @@ final class Branches<K, V> implements Sink<K, V> {
         int before = sinks.size() > 1 ? Fingerprint.of(value) : 0;
         for (int i = 0; i < sinks.size(); i++) {
             if (i > 0 && Fingerprint.hasChanged(value, before)) {
-                throw new SharedRecordException(value.getClass());
+                throw new SharedRecordError(value.getClass());
             }
             sinks.get(i).accept(key, value, context);
         }

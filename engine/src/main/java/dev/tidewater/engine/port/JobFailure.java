@@ -1,6 +1,7 @@
 package dev.tidewater.engine.port;
 
-import dev.tidewater.api.flow.SharedRecordException;
+import dev.tidewater.api.flow.SharedRecordError;
+import java.util.Optional;
 
 /** Whatever a job's code throws is a failure of that piece of work and not of the node, unless the heap is exhausted. */
 public final class JobFailure {
@@ -38,15 +39,19 @@ public final class JobFailure {
      * @param failure as {@link #of} has returned it
      */
     public static boolean isNoFaultOfTheEvent(Throwable failure) {
+        return findOthersFault(failure).isPresent();
+    }
+
+    private static Optional<Throwable> findOthersFault(Throwable failure) {
         Throwable cause = failure;
         for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
-            if (cause instanceof SharedRecordException
+            if (cause instanceof SharedRecordError
                     || (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError))) {
-                return true;
+                return Optional.of(cause);
             }
             cause = cause.getCause();
         }
-        return false;
+        return Optional.empty();
     }
 
     /** For where nothing is said of the failure. */
@@ -56,8 +61,10 @@ public final class JobFailure {
         }
     }
 
+    /** It keeps a cause that says that the event is not to blame. */
     private static Throwable standIn(Throwable thrown, String text) {
-        Throwable standIn = new IllegalStateException(text);
+        Throwable standIn =
+                new IllegalStateException(text, findOthersFault(thrown).orElse(null));
         standIn.setStackTrace(thrown.getStackTrace());
         return standIn;
     }

@@ -189,12 +189,20 @@ public final class Catalog {
         store.delete(noteOfCopy(id, target));
     }
 
-    public boolean hasUnfinishedCopy(SavepointId id, TopicId target) throws IOException {
-        return store.size(noteOfCopy(id, target)).isPresent();
+    /** The name of such a note, of whichever savepoint. Several can have the same offsets, such as one and the import of its export. */
+    public Optional<String> findUnfinishedCopy(TopicId target) throws IOException {
+        String end = endOfNote(target);
+        return store.list(SavepointId.PREFIX).stream()
+                .filter(name -> name.endsWith(end))
+                .findFirst();
     }
 
-    public static String noteOfCopy(SavepointId id, TopicId target) {
-        return "%s%016x%016x%s".formatted(id.prefix(), target.high(), target.low(), COPYING);
+    private static String noteOfCopy(SavepointId id, TopicId target) {
+        return id.prefix() + endOfNote(target);
+    }
+
+    private static String endOfNote(TopicId target) {
+        return "%016x%016x%s".formatted(target.high(), target.low(), COPYING);
     }
 
     /** Asks every job that reads a savepoint's runs, now or later, to rewrite them as its own without waiting for compaction. */

@@ -4,7 +4,11 @@ import static dev.tidewater.testkit.flow.Rig.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
@@ -25,6 +29,7 @@ import dev.tidewater.testkit.JobHarness;
 import java.nio.charset.StandardCharsets;
 import java.time.DayOfWeek;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -212,6 +217,38 @@ class SilentMistakesTest {
         assertThat(writes.get()).isBetween(17L, 17L * 17);
     }
 
+    record Dates(
+            @JsonSerialize(contentUsing = ToStringSerializer.class)
+            Set<LocalDate> days) {}
+
+    @Test
+    void aSetWhoseElementsOnlyItsFieldCanWriteIsSortedToo() {
+        Set<LocalDate> days = new LinkedHashSet<>(List.of(LocalDate.of(2026, 2, 1), LocalDate.of(2026, 1, 1)));
+
+        byte[] json = JsonCodec.of(Dates.class).encode(new Dates(days));
+
+        assertThat(json).asString(StandardCharsets.UTF_8).isEqualTo("{\"days\":[\"2026-01-01\",\"2026-02-01\"]}");
+    }
+
+    public static final class Site {
+        @JsonIgnoreProperties("site")
+        public Set<Device> devices = new LinkedHashSet<>();
+    }
+
+    public record Device(String name, Site site) {}
+
+    @Test
+    void soIsOneWhoseElementsPointBackAtItsHolder() {
+        Site site = new Site();
+        List.of("c", "a", "b").forEach(name -> site.devices.add(new Device(name, site)));
+
+        byte[] json = JsonCodec.of(Site.class).encode(site);
+
+        assertThat(json)
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("{'devices':[{'name':'a'},{'name':'b'},{'name':'c'}]}".replace('\'', '"'));
+    }
+
     @Test
     void aSetThatIsReadBackInOrderKeepsThatOrder() {
         Codec<Visits> codec = JsonCodec.of(Visits.class);
@@ -285,6 +322,40 @@ class SilentMistakesTest {
 
         assertThatThrownBy(() -> rig.send("left", "k", "", 0)).hasMessageContainingAll("one branch", "transient");
         assertThat(rig.results()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"skips it", "rejects it", "wraps it at length"})
+    void norDoesAFunctionThatCatchesItsOwnFailuresHideThat(String how) {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Flow<String, Bill> bills = pipeline.from(
+                            plain("left").deadLetters("bad").onFailure(OnFailure.DEAD_LETTER))
+                    .byKey()
+                    .<Bill>process("careful", (_, _, _, out) -> emitCarefully(how, () -> out.accept(new Bill())));
+            bills.map(bill -> "" + ++bill.net).to(OUT);
+            bills.map(bill -> "" + bill.net).to(OUT);
+        });
+
+        assertThatThrownBy(() -> rig.send("left", "k", "", 0)).hasStackTraceContaining("one branch");
+        assertThat(rig.results()).isEmpty();
+    }
+
+    private static void emitCarefully(String how, Runnable emit) {
+        if (how.equals("wraps it at length")) {
+            try {
+                emit.run();
+            } catch (Throwable e) {
+                throw new IllegalStateException("cannot bill " + "x".repeat(5_000), e);
+            }
+            return;
+        }
+        try {
+            emit.run();
+        } catch (RuntimeException e) {
+            if (how.equals("rejects it")) {
+                throw new BadRecordException("it cannot be billed");
+            }
+        }
     }
 
     @Test

@@ -217,6 +217,21 @@ class StopAtSavepointTest extends StagedTallies {
     }
 
     @Test
+    void anUnfinishedCopyIsRefusedWhicheverSavepointItWasMadeFor() throws IOException {
+        SavepointId first = complete(begin(true));
+        SavepointId second = complete(begin(false));
+        cluster.machines().forEach(Machine::losePower);
+        cluster.kafka().recreate(Tallies.INPUT, scenario.partitions());
+        new Catalog(cluster.store().connect("operator"))
+                .beginCopy(first, cluster.kafka().idOf(Tallies.INPUT));
+
+        Origin fresh = new Origin(second, JobSchema.of(cluster.job(), List.of()), true, refusals::add);
+
+        assertThat(startFrom(fresh.allowingRepeats()).orElse("it started"))
+                .contains("has failed, or still runs", first.text());
+    }
+
+    @Test
     void aFreshInputWhoseCopyHasNotFinishedIsRefused() throws IOException {
         SavepointId id = complete(begin(true));
         cluster.machines().forEach(Machine::losePower);

@@ -410,6 +410,21 @@ class StoredStateTest extends StagedCounts {
         assertThat(counts()).containsExactly(3L);
     }
 
+    /** An operator would give both for two inputs, of which one is new. */
+    @Test
+    void anInputThatIsVouchedForIsNotReadAgainBecauseAnotherIsSaidToBeFresh() throws IOException {
+        Savepoint old = saveWithoutTopicIds();
+        endTheJob();
+        count(1);
+
+        cluster.startFrom(
+                new Origin(old.id(), JobSchema.of(cluster.job(), List.of()), true, refusals::add).onTheSameInput());
+        rescaleToOne();
+
+        assertThat(counts()).isEmpty();
+        assertThat(refusals).anyMatch(why -> why.contains("cannot tell which") && why.contains("new name"));
+    }
+
     @Test
     void whatAControllerUploadedBeforeItDiedInARepartitioningIsCollected() throws IOException {
         Savepoint savepoint = save();

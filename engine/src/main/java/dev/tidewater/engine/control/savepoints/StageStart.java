@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 
 /** Where one stage of a new job starts, given what a savepoint has of it and the topic that it is to read. */
 final class StageStart {
+    static final String IF_ONLY_SOME_ARE_FRESH = "Alone, --fresh-input reads every input that has no id from its start."
+            + " If only some are other topics, give each of those a new name, and give both options";
+
     private static final int MAX_LOSSES_NAMED = 16;
 
     /** How the topic is read. */
@@ -152,10 +155,10 @@ final class StageStart {
                 || IntStream.range(0, saved.partitions()).allMatch(partition -> saved.furthest(partition) == 0)) {
             return Optional.empty();
         }
-        return Optional.of(
-                "it has no topic id, so nothing shows that its offsets are those of this topic "
-                        + now.topic()
-                        + ". If they are, give --same-input. If this is another topic of that name, with none of the records that the savepoint has read, give --fresh-input");
+        return Optional.of("it has no topic id, so nothing shows that its offsets are those of this topic "
+                + now.topic()
+                + ". If they are, give --same-input. If this is another topic of that name, with none of the records that the savepoint has read, give --fresh-input. "
+                + IF_ONLY_SOME_ARE_FRESH);
     }
 
     TopicId topicId() {

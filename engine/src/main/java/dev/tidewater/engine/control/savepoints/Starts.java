@@ -21,6 +21,7 @@ import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -93,6 +94,12 @@ final class Starts {
         // Replacing one input of several must not have the others processed a second time.
         boolean saidToBeOther =
                 origin.freshInput() && IntStream.range(0, stages.size()).noneMatch(isOther);
+        if (saidToBeOther && origin.sameInput()) {
+            refuse.accept(
+                    "it has no topic ids and no input has a new name, so the job cannot tell which inputs --fresh-input is for,"
+                            + " and which --same-input. " + StageStart.IF_ONLY_SOME_ARE_FRESH);
+            return;
+        }
         for (int i = 0; i < stages.size(); i++) {
             StageStart.Mode mode;
             if (stages.get(i).isInternal()) {
@@ -140,19 +147,19 @@ final class Starts {
         Ports ports = context.ports();
         TopicId topic = stage.topicId();
         new Backoff(ports.loop())
-                .<Boolean>persist(
+                .<Optional<String>>persist(
                         answer -> ports.tasks()
                                 .submit(
                                         Tasks.Kind.UPKEEP,
-                                        () -> new Catalog(ports.store()).hasUnfinishedCopy(origin.savepoint(), topic),
+                                        () -> new Catalog(ports.store()).findUnfinishedCopy(topic),
                                         context.obstacle().watching("read the savepoint to start from", answer)),
                         unfinished -> {
-                            if (unfinished) {
+                            if (unfinished.isPresent()) {
                                 refuse.accept("the copy of its unread records to topic "
                                         + stage.stage().input()
                                         + " has failed, or still runs. Start on a topic for which 'tidewater savepoint copy-unread' has succeeded."
                                         + " If those records can no longer be had, delete the object "
-                                        + Catalog.noteOfCopy(origin.savepoint(), topic)
+                                        + unfinished.get()
                                         + " from the store to go on without them");
                             } else {
                                 next.run();
