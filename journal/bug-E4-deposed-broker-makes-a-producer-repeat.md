@@ -45,4 +45,5 @@ The other test of `DeposedLeaderIT`, `OperatedKafkaIT` and the operations of `ti
 Three voters and a broker with no vote were run with SASL, and again on Kafka 3.9. With one voter killed, then a second paused for 6 s, and then all killed and started, they served again each time, and every acknowledged record was there.
 With SASL they also did after a restart of all with one disk emptied. Setting voters' times of day an hour back and ahead closed no connection.
 
-Slow disks do keep a sound cluster from serving: see [I4](bug-I4-slow-disks-close-brokers.md). [I5](bug-I5-lease-awaits-a-lost-tail.md) is a rarer wait.
+Slow disks kept a sound cluster from serving, and since the fix of [I4](bug-I4-slow-disks-close-brokers.md) brokers that can all reach each other serve even while the quorum has no leader.
+[I5](bug-I5-lease-awaits-a-lost-tail.md) was a rarer wait.

@@ -1,6 +1,6 @@
 # I4. Slow disks keep a cluster of `tidewater broker` from serving
 
-**Open.** Rank 2, outage. While an `fsync` takes about 100 ms or more on all of several `tidewater broker`s, or 600 ms on one, they close clients' connections as `out of touch with the quorum`, and partitions stay unavailable until the disks are faster. Use faster disks, or start every broker with `--set broker.session.timeout.ms=9000`, which bore 200 ms.
+**Fixed.** Rank 2, outage.
 
 ## How it showed
 It was found in an attack on [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md), on three real brokers with a library that delays each `fsync`. A producer had 8 s to write to each of six partitions. Each cell is one run, and counts the writes that succeeded.
@@ -20,9 +20,29 @@ The `Lease` counts from the start of two rounds of commits in the quorum's log, 
 The broker's heartbeats still arrive, so Kafka leaves it the leader of its partitions.
 
 ## Fix
-Kafka's default of two empty records a second bore 100 ms, but not 200. Renewing the lease with every update of an unbroken stream bore 200 ms, but not 500.
-That was not kept, since a broker whose updates come steadily but late would answer after it had been deposed.
-The direction is a proof that needs no flush, such as a heartbeat's answer or a question to the quorum's leader.
+No proof that comes from the quorum's leader will do. In Kafka's source the answer to a heartbeat waits until all that is pending has been committed, so it needs the same flushes. A leader that has been deposed
+unknown to itself answers too, and a paused node wakes as just such a leader, with its own broker to ask it. And with a delay of 350 ms we found the quorum without any leader for most of the time.
+
+What E4 needs is only that nobody has succeeded this broker. So a broker whose lease is half gone asks those who could: the unfenced brokers, and the replicas of its partitions that Kafka counts as complete.
+It names the offset of the metadata that it has applied. A `Pledger` answers only if its broker has been elected to nothing beyond that offset. It then holds back, for a second, any update that elects its broker.
+The gate is open while the broker has its lease, or the `Pledges` of them all, each counted from the asking. None of this touches a disk.
+
+The table was made again, with a delay of 1 s added. Each cell is one run, and the three cells of the last row are the three brokers.
+
+| delay | before | with pledges |
+| --- | --- | --- |
+| 50 ms on all | 6 | 6 |
+| 100 ms on all | 4 | 6 |
+| 200 ms on all | 0 | 6 |
+| 500 ms on all | 0 | 6 |
+| 1 s on all | 0 | 6 |
+| 600 ms on one | 6, 3, 6 | 6, 6, 6 |
+
+**What it cost.** Brokers have a new exchange, over UDP on the number of their clients' port, which `--peer-secret` signs. An election comes up to a second later if a broker has just asked, which no broker does while the quorum commits quickly.
+Without a secret, a stranger can cause that delay too, once for each election. Where UDP is blocked, or another broker is of an earlier build, only the lease counts, as before.
+
+A broker that is down but not yet fenced gives no pledge. The others then wait for the quorum, as E4 means them to, since they cannot tell it from a successor.
 
 ## Test
-`LeaseTest.itLastsWhileASlowQuorumGoesOnCommitting`.
+`DeposedLeaderIT.brokersThatNobodyHasDeposedServeHoweverSlowlyTheQuorumCommits` has every commit linger for 1.5 s. It replaces the expected failure in `LeaseTest`, which asked of the lease alone what the lease cannot safely give.
+`PledgesTest` has the rules. E4's own test now cuts a broker from the quorum while its questions still get through, and passes.

@@ -23,6 +23,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
@@ -130,16 +131,43 @@ public final class Broker implements Callable<Integer> {
                 throw new IOException("another broker is using " + directory);
             }
             KafkaRaftServer server =
-                    node.mayBeDeposed() ? startWithLease(node, settings) : start(node, new Launch(settings));
+                    voters.isEmpty() ? startAlone(node, new Launch(settings)) : startAmongOthers(node, settings);
             System.out.println("Kafka is listening on " + host + ":" + port);
             server.awaitShutdown();
         }
         return 0;
     }
 
-    /** The quorum's own listeners are always open, since it is through them that the lease comes back. */
-    private KafkaRaftServer startWithLease(BrokerSettings node, Properties settings)
+    /** A node that is the whole quorum needs no lease, but may succeed a broker that has no vote. */
+    private KafkaRaftServer startAmongOthers(BrokerSettings node, Properties settings)
             throws IOException, InterruptedException {
+        PeerSecret secret = peerSecret.isPresent() ? PeerSecret.readFrom(peerSecret.get()) : PeerSecret.NONE;
+        Pledger pledger = new Pledger(id, Pledges.TERM);
+        Pledges pledges = new Pledges(id, Pledges.TERM, System::nanoTime);
+        if (!node.mayBeDeposed()) {
+            KafkaRaftServer server = start(node, secret, new KafkaNode(pledger), new Launch(settings));
+            PledgePort.open(node, secret, pledger, pledges, () -> false);
+            return server;
+        }
+        Duration term = leaseTerm(settings);
+        // The quorum's own listeners are always open, since it is through them that the lease comes back.
+        Set<String> ofQuorum = Stream.of(
+                        settings.getProperty("controller.listener.names", "").split(",", -1))
+                .map(name -> name.strip().toUpperCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        LeaseGate.openOnly(ofQuorum::contains);
+        KafkaRaftServer server = start(node, secret, new KafkaNode(pledger), new Launch(settings));
+        Lease lease = KafkaNode.startLease(server, term, pledges);
+        PledgePort.open(node, secret, pledger, pledges, lease::isRunningOut);
+        BooleanSupplier mayServe = () -> lease.isHeld() || pledges.areHeld();
+        LeaseGate.openOnly(listener -> mayServe.getAsBoolean() || ofQuorum.contains(listener));
+        while (!mayServe.getAsBoolean()) {
+            Waiting.pause();
+        }
+        return server;
+    }
+
+    private static Duration leaseTerm(Properties settings) {
         // The last heartbeat that arrived may be one interval older than the last metadata.
         Duration term =
                 millis(settings, "broker.session.timeout.ms").minus(millis(settings, "broker.heartbeat.interval.ms"));
@@ -149,35 +177,35 @@ public final class Broker implements Callable<Integer> {
                     + " broker.session.timeout.ms less broker.heartbeat.interval.ms, or this broker could not tell"
                     + " that it is in touch with the quorum");
         }
-        Set<String> ofQuorum = Stream.of(
-                        settings.getProperty("controller.listener.names", "").split(",", -1))
-                .map(name -> name.strip().toUpperCase(Locale.ROOT))
-                .collect(Collectors.toSet());
-        LeaseGate.openOnly(ofQuorum::contains);
-        KafkaRaftServer server = start(node, new Launch(settings));
-        Lease lease = KafkaNode.startLease(server, term);
-        LeaseGate.openOnly(listener -> lease.isHeld() || ofQuorum.contains(listener));
-        while (!lease.isHeld()) {
-            Waiting.pause();
-        }
-        return server;
+        return term;
     }
 
     private static Duration millis(Properties settings, String name) {
         return Duration.ofMillis(Long.parseLong(settings.getProperty(name, "").strip()));
     }
 
-    private KafkaRaftServer start(BrokerSettings node, Launch launch) throws IOException, InterruptedException {
+    private KafkaRaftServer start(BrokerSettings node, PeerSecret secret, KafkaNode kafka, Launch launch)
+            throws IOException, InterruptedException {
         if (node.hasDynamicQuorum()) {
-            PeerSecret secret = peerSecret.isPresent() ? PeerSecret.readFrom(peerSecret.get()) : PeerSecret.NONE;
-            return new CarefulStart(node, clusterId, givenUp, secret, launch).start();
+            return new CarefulStart(node, clusterId, givenUp, secret, kafka, launch).start();
         }
+        KafkaRaftServer server = createUnchecked(node, launch);
+        kafka.joinQuorum(server);
+        server.startup();
+        return server;
+    }
+
+    private static KafkaRaftServer startAlone(BrokerSettings node, Launch launch) throws IOException {
+        KafkaRaftServer server = createUnchecked(node, launch);
+        server.startup();
+        return server;
+    }
+
+    private static KafkaRaftServer createUnchecked(BrokerSettings node, Launch launch) throws IOException {
         if (node.disk().isEmpty()) {
             launch.format();
         }
-        KafkaRaftServer server = launch.createServer();
-        server.startup();
-        return server;
+        return launch.createServer();
     }
 
     private final class Launch implements CarefulStart.Steps {

@@ -27,12 +27,19 @@ final class CarefulStart {
     private final Set<Integer> givenUp;
     private final PeerSecret secret;
     private final Steps steps;
-    private final KafkaNode kafka = new KafkaNode();
+    private final KafkaNode kafka;
 
-    CarefulStart(BrokerSettings node, String newClusterId, Set<Integer> named, PeerSecret secret, Steps steps)
+    CarefulStart(
+            BrokerSettings node,
+            String newClusterId,
+            Set<Integer> named,
+            PeerSecret secret,
+            KafkaNode kafka,
+            Steps steps)
             throws IOException {
         this.secret = secret;
         this.node = node;
+        this.kafka = kafka;
         option = new GivenUp(node.directory(), named);
         givenUp = option.ids();
         this.steps = steps;

@@ -15,7 +15,13 @@ import scala.Option;
 
 /** The two things that Kafka's server keeps to itself: joining the quorum before its broker starts, and its metadata. */
 final class KafkaNode implements MetadataPublisher {
+    private final MetadataPublisher beforeBroker;
     private volatile MetadataImage image = MetadataImage.EMPTY;
+
+    /** @param beforeBroker hears of each update before the broker acts on it */
+    KafkaNode(MetadataPublisher beforeBroker) {
+        this.beforeBroker = beforeBroker;
+    }
 
     /** Starts all but the broker, so no partition's log is opened. The server's own start then does the rest. */
     void joinQuorum(KafkaRaftServer server) {
@@ -26,14 +32,14 @@ final class KafkaNode implements MetadataPublisher {
         } else {
             shared.startForBroker();
         }
-        shared.loader().installPublishers(List.of(this)).join();
+        shared.loader().installPublishers(List.of(this, beforeBroker)).join();
     }
 
-    /** For a server that has started, so that its broker has acted on each update before the lease hears of it. */
-    static Lease startLease(KafkaRaftServer server, Duration term) {
+    /** For a server that has started, so that its broker has acted on each update before the lease and the pledges hear of it. */
+    static Lease startLease(KafkaRaftServer server, Duration term, Pledges pledges) {
         SharedServer shared = (SharedServer) part(server, "sharedServer");
         Lease lease = new Lease(term, System::nanoTime, raftClient(shared)::logEndOffset);
-        shared.loader().installPublishers(List.of(lease)).join();
+        shared.loader().installPublishers(List.of(pledges, lease)).join();
         return lease;
     }
 

@@ -40,12 +40,20 @@ final class Lease implements MetadataPublisher {
         return expiry - nanoTime.getAsLong() > 0;
     }
 
+    /** In a sound cluster well over half of the term is always left. */
+    boolean isRunningOut() {
+        return expiry - nanoTime.getAsLong() < termNanos / 2;
+    }
+
     void applied(long offset) {
         if (offset >= awaitedOffset) {
             expiry = lastRoundBegan + termNanos;
             lastRoundBegan = thisRoundBegan;
             thisRoundBegan = nanoTime.getAsLong();
             awaitedOffset = logEnd.getAsLong();
+        } else {
+            // What takes the place of a tail that was cut off is fetched later than that tail was.
+            awaitedOffset = Math.min(awaitedOffset, logEnd.getAsLong());
         }
     }
 

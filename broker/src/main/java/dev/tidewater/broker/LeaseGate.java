@@ -14,7 +14,8 @@ import org.apache.kafka.common.security.kerberos.KerberosShortNamer;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 
 /**
- * Closes a connection that brings a request while the broker has no {@link Lease}. A deposed leader would answer from its
+ * Closes a connection that brings a request while the broker has neither a {@link Lease} nor {@link Pledges}.
+ * A deposed leader would answer from its
  * old log, and Kafka's clients believe it: a producer writes a batch twice, and a consumer goes back.
  *
  * <p>Kafka asks its principal builder about each request as it reads it, and closes the connection if that throws. Every

@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +64,18 @@ final class PeerSecret {
 
     Streams asWaitingNode(Socket socket) throws IOException {
         return open(socket, 'n', 'w');
+    }
+
+    /** The message, and after it the proof that a broker wrote it. */
+    byte[] signed(byte[] message) {
+        if (secret.isEmpty()) {
+            return message;
+        }
+        byte[] proof = keyOf('p', message, new byte[0]).getEncoded();
+        return ByteBuffer.allocate(message.length + proof.length)
+                .put(message)
+                .put(proof)
+                .array();
     }
 
     private Streams open(Socket socket, char ownRole, char otherRole) throws IOException {

@@ -102,6 +102,20 @@ class DeposedLeaderIT {
         }
     }
 
+    /** Commits that linger stand for slow disks. At this pace no broker ever gets a lease from the quorum's log. */
+    @Test
+    void brokersThatNobodyHasDeposedServeHoweverSlowlyTheQuorumCommits(@TempDir Path directory) throws Exception {
+        List<Integer> ports = BrokerProcess.freePorts(2);
+        try (ControllerProxy _ = new ControllerProxy(ports.getFirst(), ports.getLast());
+                KafkaFixture kafka = new KafkaFixture(BrokerProcess.startWithControllerBehind(
+                        directory, 2, ports.getFirst(), ports.getLast(), "controller.quorum.append.linger.ms=1500"))) {
+            kafka.admin.createTopics(List.of(topic(REPLICATED, 2, 2, 1))).all().get();
+
+            String withoutVote = kafka.brokers.getLast().address();
+            await().atMost(PATIENCE).ignoreExceptions().until(() -> produce(withoutVote, 0) == Errors.NONE);
+        }
+    }
+
     /** Sends one batch of an idempotent producer to the broker that is named, whoever leads. */
     private static Errors produce(String address, int sequence) throws IOException {
         short version = 9;
