@@ -15,7 +15,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -107,8 +106,8 @@ record ClusterDirectory(Path root) {
     /** Only under the lock. Readers need none, because the file is replaced in one step. */
     void write(ClusterRecord record) {
         try {
-            Path draft = root.resolve("cluster.json.draft");
-            Files.write(draft, Json.writeIndented(record), CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+            Path draft = PrivateFiles.createFile(root.resolve("cluster.json.draft"));
+            Files.write(draft, Json.writeIndented(record), WRITE, SYNC);
             Files.move(draft, recordFile(), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new ProblemException("cannot write " + recordFile() + ": " + e, e);
@@ -138,15 +137,13 @@ record ClusterDirectory(Path root) {
 
     /** The record names JVM options and jars, so whoever can write here can have the operator run anything. */
     private void requireOwn() throws IOException {
+        PrivateFiles.requireFixedPlace(root);
         PrivateFiles.requireOwn(root);
         PrivateFiles.requireOwn(recordFile());
         for (String part : PARTS) {
             PrivateFiles.requireOwn(root.resolve(part));
         }
-        if (Files.getPosixFilePermissions(root).contains(PosixFilePermission.OTHERS_WRITE)) {
-            throw new ProblemException("every user may write to " + root
-                    + ", and so could have you run their code; use 'chmod o-w' on it, or choose another --dir");
-        }
+        PrivateFiles.requireNoOtherWriter(root);
     }
 
     private Path recordFile() {

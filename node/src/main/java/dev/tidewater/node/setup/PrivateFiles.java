@@ -3,17 +3,23 @@ package dev.tidewater.node.setup;
 import com.sun.security.auth.module.UnixSystem;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 
 /** Keeps the machine's other users from reading a job's files, and from planting their own among them. */
 public final class PrivateFiles {
     private static final Set<PosixFilePermission> OWNER_ONLY = Set.copyOf(PosixFilePermissions.fromString("rwx------"));
+
+    /** In such a directory, as in /tmp, users can rename only what is their own. */
+    private static final int STICKY = 1 << 9;
 
     private PrivateFiles() {}
 
@@ -23,7 +29,9 @@ public final class PrivateFiles {
         if (parent == null || Files.isDirectory(directory)) {
             return;
         }
-        Files.createDirectories(parent);
+        // Whatever the umask, nobody else may write above it.
+        Files.createDirectories(
+                parent, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxr-xr-x")));
         try {
             Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
         } catch (FileAlreadyExistsException e) {
@@ -52,6 +60,69 @@ public final class PrivateFiles {
             requireOwner(file, ownerOf(file));
             requireOwner(file, ownerOf(file, LinkOption.NOFOLLOW_LINKS));
         }
+    }
+
+    /**
+     * Throws if another user could put a directory of their own in this one's place, since every use goes by its path.
+     * A directory that also holds this program is not looked at: whoever may change that can have us run anything.
+     */
+    public static void requireFixedPlace(Path directory) throws IOException {
+        Path program = program();
+        for (Path path : List.of(directory.toAbsolutePath(), directory.toRealPath())) {
+            Path above = path.getRoot();
+            for (Path name : path) {
+                if (!program.startsWith(above)) {
+                    requireOwn(above);
+                    if ((modeOf(above) & STICKY) == 0) {
+                        requireNoOtherWriter(above);
+                    }
+                }
+                above = above.resolve(name);
+            }
+        }
+    }
+
+    /** A group that is named after the owner counts as the owner, since many systems give each user such a group. */
+    public static void requireNoOtherWriter(Path directory) throws IOException {
+        PosixFileAttributes found = Files.readAttributes(directory, PosixFileAttributes.class);
+        if (found.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
+            throw writable("every user", directory, "o-w");
+        }
+        String group = found.group().getName();
+        if (found.permissions().contains(PosixFilePermission.GROUP_WRITE)
+                && !group.equals(found.owner().getName())) {
+            throw writable("the group " + group, directory, "g-w");
+        }
+    }
+
+    /** Replaces any file of that name with one that only this user can read. */
+    public static Path createFile(Path file) throws IOException {
+        Files.deleteIfExists(file);
+        return Files.createFile(
+                file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    private static ProblemException writable(String who, Path directory, String change) {
+        return new ProblemException(
+                "%s may write to %s, and so could have you run their code; use 'chmod %s' on it, or choose another --dir"
+                        .formatted(who, directory, change));
+    }
+
+    private static Path program() throws IOException {
+        try {
+            return Path.of(PrivateFiles.class
+                            .getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toURI())
+                    .toRealPath();
+        } catch (URISyntaxException e) {
+            throw new IOException("cannot tell where Tidewater is installed", e);
+        }
+    }
+
+    private static int modeOf(Path file) throws IOException {
+        return (Integer) Files.getAttribute(file, "unix:mode");
     }
 
     private static void requireOwner(Path file, long owner) throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidewater.adapters.snapshots.Stores;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.JobChoice;
 import java.io.IOException;
@@ -52,10 +51,31 @@ class ClusterDirectoryTest {
         ClusterDirectory directory =
                 new ClusterDirectory(withMode(root, "rwxrwxrwx").resolve("cluster"));
 
-        KnownBug.expectFailure(
-                "E10",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> directory.locked(() -> true)).isInstanceOf(ProblemException.class));
+        assertThatThrownBy(() -> directory.locked(() -> true))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("every user may write to " + root + ",");
+
+        withMode(root, "rwxr-xr-x");
+        assertThat(directory.locked(() -> true)).isTrue();
+    }
+
+    @Test
+    void soIsOneThatIsFurtherDownOrReachedThroughALink() throws IOException {
+        Path open = withMode(Files.createDirectory(root.resolve("open")), "rwxrwxrwx");
+        Path link = Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(open.resolve("mine")));
+
+        for (Path place : List.of(open.resolve("a/b/cluster"), link.resolve("cluster"))) {
+            assertThatThrownBy(() -> new ClusterDirectory(place).locked(() -> true))
+                    .hasMessageContaining("open, and so could");
+        }
+    }
+
+    @Test
+    void aStickyDirectoryAboveWillDo() throws IOException {
+        ClusterDirectory directory = new ClusterDirectory(root.resolve("open/cluster"));
+        Files.setAttribute(Files.createDirectory(root.resolve("open")), "unix:mode", Integer.parseInt("1777", 8));
+
+        assertThat(directory.locked(() -> true)).isTrue();
     }
 
     @Test
@@ -85,7 +105,7 @@ class ClusterDirectoryTest {
         });
         String mode = modeOf(root.resolve("cluster.json"));
 
-        KnownBug.expectFailure("E11", "r--", () -> assertThat(mode).endsWith("---"));
+        assertThat(mode).endsWith("---");
     }
 
     private static Path withMode(Path path, String mode) throws IOException {
