@@ -30,6 +30,7 @@ shared machine, so only for finding the way:
 
 A standby does better because workers have already dialled it. A longer fixed grace would be wrong for some fleet, and slow every small job's failover. So `TakeoverGrace` waits
 for as long as first contacts keep coming, and a closed connection still fences at once. That is tested in the simulator, not with real handshakes.
+Accepted connections have [since got a thread of their own](bug-K47-stolen-keys-and-handshake-floods.md) for their handshakes.
 
 **A member name, not host names.** A pod's address is not known when its certificate is made, and the engine dials whatever a worker advertises. Trusting all
 that the authority signs would be simplest, but with a company's authority every web server would be a node. So peers must share one `*.tidewater.internal` name.

@@ -59,6 +59,10 @@ final class FrameReader extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeAfter(cause, context, refusals);
+    }
+
+    static void closeAfter(Throwable cause, ChannelHandlerContext context, Refusals refusals) {
         if (Refusals.isOfTls(cause)) {
             refusals.noteTls(context.channel().remoteAddress(), cause);
         } else if (cause instanceof IOException) {

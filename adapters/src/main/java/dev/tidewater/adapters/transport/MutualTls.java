@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.X509TrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +40,17 @@ public final class MutualTls {
     private record Contexts(SslContext dialling, SslContext accepting) {}
 
     private final Map<Channel, SslHandler> open = new ConcurrentHashMap<>();
+    private final UnaryOperator<X509TrustManager> checks;
     private volatile Identity current;
     private volatile Contexts contexts;
 
     public MutualTls(Identity identity) throws GeneralSecurityException {
+        this(identity, membership -> membership);
+    }
+
+    /** @param checks lets a test hold a handshake up */
+    MutualTls(Identity identity, UnaryOperator<X509TrustManager> checks) throws GeneralSecurityException {
+        this.checks = checks;
         if (!OpenSsl.isAvailable()) {
             LOG.warn(
                     "Without BoringSSL, connecting to a peer and moving state cost more CPU: {}",
@@ -109,15 +118,15 @@ public final class MutualTls {
         return handler;
     }
 
-    /** The wait for the greeting limits the handshake too. It is the longer, so the dialling end gives up first. */
+    /** The {@link UnauthenticatedLimit} ends a slow handshake. Its wait is the longer, so the dialling end gives up first. */
     SslHandler accepting(ByteBufAllocator allocator) {
         SslHandler handler = contexts.accepting().newHandler(allocator);
         handler.setHandshakeTimeoutMillis(0);
         return handler;
     }
 
-    private static Contexts contextsOf(Identity identity) throws GeneralSecurityException {
-        Membership membership = identity.membership();
+    private Contexts contextsOf(Identity identity) throws GeneralSecurityException {
+        X509TrustManager membership = checks.apply(identity.membership());
         try {
             return new Contexts(
                     SslContextBuilder.forClient()

@@ -7,7 +7,7 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs connections that one end refused. A node redials ten times a second, and a stranger as it likes, so few are. */
+/** Logs connections that one end refused. A node redials ten times a second, and a stranger as it likes, so few are. Thread-safe. */
 final class Refusals {
     private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -34,7 +34,7 @@ final class Refusals {
                                 + "); a job's nodes need the same authority and member name");
     }
 
-    void note(Object peer, String reason) {
+    synchronized void note(Object peer, String reason) {
         if (System.nanoTime() - nextNanos < 0) {
             unlogged++;
             return;

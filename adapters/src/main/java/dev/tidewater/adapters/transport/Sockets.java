@@ -59,22 +59,23 @@ final class Sockets implements AutoCloseable {
     /** Often enough that a network which forgets idle paths after half a minute keeps this one. */
     private static final int KEEPALIVE_IDLE_SECONDS = 15;
 
-    /** For an accepted connection's handshake and greeting together. */
+    /** For an accepted connection's handshake, and again for its greeting. */
     private static final Duration GREETING_DEADLINE = Duration.ofSeconds(30);
 
     /** With a controller's usual heap, that leaves room for the handshakes of 1,000 workers at once. */
     private static final int HEAP_SHARES = 8;
 
-    private final EventLoopGroup io = new MultiThreadIoEventLoopGroup(
-            1,
-            Thread.ofPlatform().name("network").daemon().factory(),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final EventLoopGroup io = newThread("network");
+
+    /** Without TLS it is the I/O thread. */
+    private final EventLoopGroup acceptor;
 
     private final Optional<MutualTls> tls;
     private final Refusals refusals = new Refusals();
 
     Sockets(Optional<MutualTls> tls) {
         this.tls = tls;
+        acceptor = tls.isPresent() ? newThread("handshakes") : io;
         if (!EPOLL) {
             LOG.warn(
                     "Without epoll, a connection to a silent peer can take minutes to be replaced: {}",
@@ -93,11 +94,15 @@ final class Sockets implements AutoCloseable {
 
     /** Blocks until bound, and returns the port. */
     int listen(InetSocketAddress address, Supplier<ChannelHandler> handlers) throws IOException {
-        UnauthenticatedLimit limit =
-                new UnauthenticatedLimit(Runtime.getRuntime().maxMemory() / HEAP_SHARES, GREETING_DEADLINE);
-        ChannelHandler rest = pipeline(MutualTls::accepting, handlers);
+        UnauthenticatedLimit limit = newLimit();
+        // Members that have yet to greet. Each limit belongs to one thread.
+        UnauthenticatedLimit ofMembers = newLimit();
+        Consumer<Channel> read =
+                channel -> channel.pipeline().addFirst(ofMembers.newAccount()).addLast(handlers.get());
+        ChannelHandler rest =
+                pipeline(MutualTls::accepting, tls.isPresent() ? () -> new Handover(io, refusals, read) : handlers);
         ChannelFuture bound = new ServerBootstrap()
-                .group(io)
+                .group(acceptor)
                 .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -170,7 +175,20 @@ final class Sockets implements AutoCloseable {
 
     @Override
     public void close() {
+        // In this order, so that no connection is handed to a thread that has ended.
+        var _ = acceptor.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         var _ = io.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private static EventLoopGroup newThread(String name) {
+        return new MultiThreadIoEventLoopGroup(
+                1,
+                Thread.ofPlatform().name(name).daemon().factory(),
+                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    private static UnauthenticatedLimit newLimit() {
+        return new UnauthenticatedLimit(Runtime.getRuntime().maxMemory() / HEAP_SHARES, GREETING_DEADLINE);
     }
 
     private ChannelHandler pipeline(

@@ -3,6 +3,7 @@
  * and a {@link FrameReader} at the other end reads into the lane's {@link Inbox}. {@link Frames} gives the bytes,
  * which {@link MutualTls} may wrap.
  *
- * <p>Everything here runs on one I/O thread, except where a class says otherwise.
+ * <p>Everything here runs on one I/O thread, except where a class says otherwise. With TLS, connections are accepted
+ * on a second thread, and come to the first by a {@link Handover}.
  */
 package dev.tidewater.adapters.transport;

@@ -15,17 +15,21 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -189,6 +193,61 @@ class MutualTlsTest extends NetworkContract {
 
         assertThat(channel.pipeline().get(SslHandler.class)).isNotNull().isNotSameAs(made.getFirst());
         channel.finishAndReleaseAll();
+    }
+
+    /** One handshake that does not end stands for a flood of them. */
+    @Test
+    void aStrangersHandshakeHoldsUpNoMessageInEitherDirection() throws Exception {
+        Identity stranger = new Authority(TOMORROW).issue(NAME, TOMORROW);
+        CompletableFuture<Boolean> checking = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        Node node = new Node(
+                0,
+                Optional.of(new MutualTls(
+                        member,
+                        checks -> beforeCheckOf(stranger, checks, () -> {
+                            checking.complete(true);
+                            released.join();
+                        }))));
+        Node peer = new Node(0);
+        peer.send(node, Lane.URGENT, new byte[] {1});
+        node.next();
+
+        try (Socket socket = context(stranger.keyManagers()).getSocketFactory().createSocket(LOOPBACK, node.port())) {
+            ((SSLSocket) socket).startHandshake();
+            checking.get();
+            peer.send(node, Lane.URGENT, new byte[] {2});
+            node.send(peer, Lane.URGENT, new byte[] {3});
+
+            await().atMost(Duration.ofSeconds(30)).until(() -> !node.mail.isEmpty() && !peer.mail.isEmpty());
+            assertThat(node.next()).isEqualTo(new byte[] {2});
+            assertThat(peer.next()).isEqualTo(new byte[] {3});
+        } finally {
+            released.complete(true);
+        }
+    }
+
+    /** It names no issuers, so that a stranger shows its certificate. */
+    private static X509TrustManager beforeCheckOf(Identity client, X509TrustManager checks, Runnable action) {
+        return new X509TrustManager() {
+            @Override
+            public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+                if (chain[0].equals(client.chain().getFirst())) {
+                    action.run();
+                }
+                checks.checkClientTrusted(chain, type);
+            }
+
+            @Override
+            public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+                checks.checkServerTrusted(chain, type);
+            }
+
+            @Override
+            public X509Certificate[] getAcceptedIssuers() {
+                return new X509Certificate[0];
+            }
+        };
     }
 
     private static Identity trusting(Identity own, Identity too) {
