@@ -51,5 +51,8 @@ The host held the processors back for 92 processor-seconds in the last new run, 
 **A rescale still keeps its 500 ms. A failover takes about 0.4 s longer, and the workers use more processor time**: about a quarter more in a move, and two thirds more in the 12 s that follow the start.
 We have traced neither. The failover now [asks every output partition](bug-K12-lost-journal-tail.md) what it has, which by itself took 0.5 to 1.0 s with 320 partitions on a crowded machine.
 
+A second comparison, of `9d58f61` with `8f8842b8`, showed that the extra processor time was chance. While steady the old workers used 4.7, 5.2 and 2.8 cores, and the new 5.1, 2.2 and 4.0; a profile shows their warm-up still running then.
+In the grow they used 5.5, 4.0 and 3.8, against 6.0, 3.9 and 4.0. The longer failover is real: 454, 518 and 443 ms, against 1,041, 806 and 798. A rescale added 17 to 32 ms to p99 before, and 11 to 17 after.
+
 ## Not measured
 We have not measured throughput, billing runs, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.

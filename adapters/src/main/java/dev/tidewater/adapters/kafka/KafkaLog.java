@@ -137,6 +137,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+        io.submit(() -> offsets.timeFollowers(topic, partitions, io.onLoop(then)));
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.idleExtent(partition, partitions, io.onLoop(then)));
     }

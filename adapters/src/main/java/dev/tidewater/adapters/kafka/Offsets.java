@@ -43,6 +43,10 @@ final class Offsets {
         routes.find(partition, Answers.onOk(then, leader -> confirmedExtentAt(leader, routes.watching(then))));
     }
 
+    void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+        replication.time(topic, partitions, then);
+    }
+
     void idleExtent(Partition partition, int partitions, Consumer<Result<Log.Extent>> then) {
         replication.check(partition.topic(), partitions, Answers.onOk(then, _ -> extent(partition, then)));
     }

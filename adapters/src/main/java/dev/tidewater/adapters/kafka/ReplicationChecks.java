@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Result.Done;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class ReplicationChecks {
 
     private static final class Topic {
         final List<Waiter> waiters = new ArrayList<>();
+        final List<Consumer<Result<Long>>> timings = new ArrayList<>();
 
         /** All that its leaders had taken by then has been replicated. */
         long replicatedMillis = Long.MIN_VALUE;
@@ -52,18 +54,28 @@ final class ReplicationChecks {
         serve(name, partitions, topic);
     }
 
+    /** The longest wait that the next survey to end has seen. */
+    void time(String name, int partitions, Consumer<Result<Long>> then) {
+        Topic topic = topics.computeIfAbsent(name, _ -> new Topic());
+        topic.timings.add(then);
+        serve(name, partitions, topic);
+    }
+
     private void serve(String name, int partitions, Topic topic) {
         while (!topic.waiters.isEmpty()
                 && topic.waiters.getFirst().askedMillis() - FRESH_MILLIS <= topic.replicatedMillis) {
             topic.waiters.removeFirst().then().accept(Answers.DONE);
         }
-        if (topic.waiters.isEmpty() || topic.surveying) {
+        if ((topic.waiters.isEmpty() && topic.timings.isEmpty()) || topic.surveying) {
             return;
         }
         topic.surveying = true;
         long startMillis = timers.nowMillis();
-        Gathering<Done> survey = new Gathering<>(partitions, result -> {
+        Gathering<Long> survey = new Gathering<>(partitions, result -> {
             topic.surveying = false;
+            List<Consumer<Result<Long>>> timings = List.copyOf(topic.timings);
+            topic.timings.clear();
+            timings.forEach(timing -> timing.accept(result.map(Collections::max)));
             if (result instanceof Result.Ok) {
                 topic.replicatedMillis = startMillis;
                 serve(name, partitions, topic);
@@ -74,7 +86,7 @@ final class ReplicationChecks {
             }
         });
         for (int index = 0; index < partitions; index++) {
-            Consumer<Result<Done>> then = survey.part(index);
+            Consumer<Result<Long>> then = survey.part(index);
             routes.find(
                     new Partition(name, index),
                     ifAnswered(
@@ -83,33 +95,36 @@ final class ReplicationChecks {
                                     logEnds,
                                     leader,
                                     then,
-                                    end -> awaitReplication(leader, end, timers.nowMillis() + PATIENCE_MILLIS, then))));
+                                    end -> awaitReplication(leader, end, timers.nowMillis(), 0, then))));
         }
     }
 
-    private void awaitReplication(Leader leader, long end, long deadlineMillis, Consumer<Result<Done>> then) {
+    /** @param waitedMillis for how long the end is known not to have been replicated, however slow the answers are */
+    private void awaitReplication(
+            Leader leader, long end, long sinceMillis, long waitedMillis, Consumer<Result<Long>> then) {
+        long askedAfterMillis = timers.nowMillis() - sinceMillis;
         askEnd(highWatermarks, leader, then, replicated -> {
             if (replicated >= end) {
-                then.accept(Answers.DONE);
-            } else if (timers.nowMillis() < deadlineMillis) {
-                timers.after(RETRY_MILLIS, () -> awaitReplication(leader, end, deadlineMillis, then));
+                then.accept(Result.ok(waitedMillis));
+            } else if (timers.nowMillis() - sinceMillis < PATIENCE_MILLIS) {
+                timers.after(RETRY_MILLIS, () -> awaitReplication(leader, end, sinceMillis, askedAfterMillis, then));
             } else {
                 then.accept(Answers.unavailable(leader.partition() + " has records that still wait for a follower"));
             }
         });
     }
 
-    private void askEnd(OffsetQueries queries, Leader leader, Consumer<Result<Done>> then, Consumer<Long> next) {
+    private void askEnd(OffsetQueries queries, Leader leader, Consumer<Result<Long>> then, Consumer<Long> next) {
         queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, routes.watching(ifAnswered(then, next)));
     }
 
     /** A partition that fails is left to its own readers, who see that too. */
-    private static <T> Consumer<Result<T>> ifAnswered(Consumer<Result<Done>> then, Consumer<T> next) {
+    private static <T> Consumer<Result<T>> ifAnswered(Consumer<Result<Long>> then, Consumer<T> next) {
         return result -> {
             if (result instanceof Result.Ok<T>(T value)) {
                 next.accept(value);
             } else {
-                then.accept(Answers.DONE);
+                then.accept(Result.ok(0L));
             }
         };
     }

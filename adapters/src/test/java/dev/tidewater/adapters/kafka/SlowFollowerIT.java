@@ -98,6 +98,24 @@ class SlowFollowerIT {
     }
 
     @Test
+    void aWaitOfUnderASecondIsTimed() throws Exception {
+        Partition written = new Partition(kafka.createTopic(2), 0);
+        Consumer<Consumer<Result<Long>>> time = then -> kafka.log.timeFollowers(written.topic(), 2, then);
+        assertThat(eventually(time)).isZero();
+
+        // The last sample of a write sees what is left of its wait, which is now and then too little to notice.
+        Awaitility.await().atMost(Duration.ofMinutes(2)).until(() -> {
+            CompletableFuture<Result<Long>> waiting = start(appending(written));
+            while (!waiting.isDone()) {
+                if (call(time) instanceof Result.Ok<Long>(Long millis) && millis > 0) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    @Test
     void aQuickControlLogDoesNotWaitForASlowJournal() throws Exception {
         Topics topics = new Topics("job");
         Partition control = create(topics.control(), List.of(1));

@@ -5,10 +5,13 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Lets the clock move an idle partition's watermark only once its end is confirmed. An empty read proves nothing, since a
@@ -24,6 +27,7 @@ final class IdlePartitions {
     private final Log log;
     private final Runnable onAnswer;
     private final BitSet asking = new BitSet();
+    private final Map<String, FollowerWatch> watches = new HashMap<>();
 
     IdlePartitions(Loop loop, Log log, Runnable onAnswer) {
         this.loop = loop;
@@ -48,6 +52,13 @@ final class IdlePartitions {
 
     /** Is called after each read. The claims are taken before the question, so its answer is newer than their times. */
     void confirm(Layout layout, int partition, List<InputQueue> queues) {
+        int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
+        FollowerWatch watch =
+                watches.computeIfAbsent(layout.source(partition).topic(), topic -> new FollowerWatch(loop, log, topic));
+        if (queues.stream().anyMatch(InputQueue::isGoingIdle)) {
+            watch.keepUp(partitions);
+        }
+        queues.forEach(queue -> heed(watch, queue));
         if (asking.get(partition)) {
             return;
         }
@@ -60,32 +71,48 @@ final class IdlePartitions {
         }
         asking.set(partition);
         long askedNanos = loop.nanos();
-        int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
+        long stalls = watch.stalls();
         log.idleExtent(layout.source(partition), partitions, extent -> {
             asking.clear(partition);
             if (extent instanceof Result.Failed || loop.nanos() - askedNanos > SLOW_NANOS) {
                 claims.forEach(claim -> claim.queue().onInterruption(loop.jobNanos()));
             }
-            claims.forEach(claim -> settle(claim, extent));
+            if (watch.stalls() == stalls) {
+                claims.forEach(claim -> settle(claim, extent, watch.delayMillis()));
+            }
             onAnswer.run();
         });
     }
 
-    private static void settle(IdleClaim claim, Result<Log.Extent> answer) {
+    private void heed(FollowerWatch watch, InputQueue queue) {
+        if (queue.stallsHeeded != watch.stalls()) {
+            queue.stallsHeeded = watch.stalls();
+            if (queue.isGoingIdle()) {
+                queue.idleProblem = describeWait(watch.lastStall());
+            }
+            queue.onInterruption(loop.jobNanos());
+        }
+    }
+
+    private static void settle(IdleClaim claim, Result<Log.Extent> answer, long delayMillis) {
         InputQueue queue = claim.queue();
         queue.idleProblem = "";
         switch (answer) {
             case Result.Ok<Log.Extent>(Log.Extent extent) -> {
-                if (extent.end() <= claim.offset()) {
-                    queue.raiseWatermark(claim.watermark());
+                if (extent.end() <= claim.offset() && claim.watermark() > WatermarkRule.NONE + delayMillis) {
+                    queue.raiseWatermark(claim.watermark() - delayMillis);
                 }
             }
             case Result.Failed<Log.Extent> failed -> {
                 if (queue.readOffset() == claim.offset()) {
-                    queue.idleProblem = "its input seems idle, but event time waits until that is certain: "
-                            + failed.detail() + ". Check the brokers, and that this worker can reach all of them";
+                    queue.idleProblem = describeWait(failed.detail());
                 }
             }
         }
+    }
+
+    private static String describeWait(String why) {
+        return "its input seems idle, but event time waits until that is certain: " + why
+                + ". Check the brokers, and that this worker can reach all of them";
     }
 }

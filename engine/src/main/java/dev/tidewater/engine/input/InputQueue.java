@@ -78,6 +78,9 @@ public final class InputQueue {
     /** Why the watermark stands still although the partition seems idle. */
     String idleProblem = "";
 
+    /** How many of its topic's {@link FollowerWatch#stalls} it has been told of. */
+    long stallsHeeded;
+
     /** When a read of its partition was last answered, or else when it was opened. */
     long answeredNanos;
 
@@ -385,6 +388,10 @@ public final class InputQueue {
         return watermark > readWatermark || !idleProblem.isEmpty()
                 ? Optional.of(new IdleClaim(this, readOffset, watermark))
                 : Optional.empty();
+    }
+
+    boolean isGoingIdle() {
+        return rule != null && rule.isGoingIdle();
     }
 
     /** See {@link WatermarkRule#onInterruption}. */

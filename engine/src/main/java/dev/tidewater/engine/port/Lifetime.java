@@ -176,6 +176,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+            outer.log().timeFollowers(topic, partitions, whileAlive(then));
+        }
+
+        @Override
         public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
             outer.log().idleExtent(partition, partitions, whileAlive(then));
         }

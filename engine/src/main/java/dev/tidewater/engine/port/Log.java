@@ -103,6 +103,11 @@ public interface Log {
         extent(partition, then);
     }
 
+    /** For at least how many milliseconds the writes that a topic's leaders hold now wait for followers. It fails if that is over a second. */
+    default void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(0L));
+    }
+
     /** Asks only the broker that is thought to lead, whose answer may be out of date. Nothing may be concluded from its end. */
     default void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         extent(partition, then);

@@ -110,6 +110,11 @@ public final class BoundedLateness implements WatermarkRule {
     }
 
     @Override
+    public boolean isGoingIdle() {
+        return quiet && time.idleTimeout() != null;
+    }
+
+    @Override
     public void onInterruption(long nanos) {
         quiet = false;
         interrupted = true;

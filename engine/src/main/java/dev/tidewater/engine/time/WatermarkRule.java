@@ -24,6 +24,11 @@ public interface WatermarkRule {
         return NONE;
     }
 
+    /** Whether the partition is quiet, and the clock moves its watermark if that lasts. */
+    default boolean isGoingIdle() {
+        return false;
+    }
+
     /** Says that until now the partition may have been out of its senders' reach, so its quiet so far proves nothing. */
     default void onInterruption(long nanos) {}
 

@@ -136,6 +136,19 @@ public final class SimLog implements Log {
                                 : Result.ok(leader.extent())));
     }
 
+    /** It takes no time, so that it changes the course of no run in which followers keep up. */
+    @Override
+    public void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+        long millis = kafka.partitions(topic).stream()
+                .mapToLong(SimPartition::writersWaitMillis)
+                .max()
+                .orElse(0);
+        then.accept(
+                millis > 1_000
+                        ? Result.failed(Result.Fault.UNAVAILABLE, topic + " has records that still wait for a follower")
+                        : Result.ok(millis));
+    }
+
     @Override
     public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));

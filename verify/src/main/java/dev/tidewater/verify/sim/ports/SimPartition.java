@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ public final class SimPartition {
     private long start;
     private long firstYoung;
     private boolean stalled;
+    private long firstSeenWaitingNanos = Long.MAX_VALUE;
     private boolean requiresKeys;
     private long mostStampAgeMillis = Long.MAX_VALUE;
     private boolean frozen;
@@ -254,7 +256,18 @@ public final class SimPartition {
         return stalled && replicatedBatches < batches.size();
     }
 
+    /** Counts from when it was first asked, as a client's measure does. */
+    long writersWaitMillis() {
+        if (!keepsWritersWaiting()) {
+            return 0;
+        }
+        long nowNanos = world.timeline().now();
+        firstSeenWaitingNanos = Math.min(firstSeenWaitingNanos, nowNanos);
+        return TimeUnit.NANOSECONDS.toMillis(nowNanos - firstSeenWaitingNanos);
+    }
+
     void resume() {
+        firstSeenWaitingNanos = Long.MAX_VALUE;
         stalled = false;
         replicateSoon();
     }
