@@ -22,4 +22,4 @@ It costs a worker with such a partition two more requests to each of the topic's
 It bounds the wait in a connection. A sender that has built up a backlog of its own, or that waits behind another topic, cannot be told from a quiet one.
 
 ## Test
-`TimeUnderFaultsTest.anEventThatWaitsBehindSlowWritesToAnotherPartitionIsNotLate` and `norIsOneThatWaitsBehindManyWritesOfUnderASecond` fail without the fix. `SlowFollowerIT.aWaitOfUnderASecondIsTimed` asks real brokers.
+`TimeUnderFaultsTest.anEventThatWaitsBehindSlowWritesToAnotherPartitionIsNotLate` and `norIsOneThatWaitsBehindWritesOfUnderASecond` fail without the fix. `SlowFollowerIT.aWaitOfUnderASecondIsTimed` asks real brokers.

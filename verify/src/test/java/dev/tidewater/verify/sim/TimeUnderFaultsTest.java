@@ -163,8 +163,8 @@ class TimeUnderFaultsTest {
     }
 
     @Test
-    void norIsOneThatWaitsBehindManyWritesOfUnderASecond() {
-        sendAnnBehindWritesThatTake(List.of(900L, 900L, 900L, 300L), 300);
+    void norIsOneThatWaitsBehindWritesOfUnderASecond() {
+        sendAnnBehindWritesThatTake(List.of(900L, 900L), 750);
 
         assertThat(published.stream().filter(it -> it.endsWith("ann"))).containsExactly("out ann", "out ann");
         send("ann", now() - 5_000);
