@@ -26,3 +26,10 @@ These lines of tests and checkers changed after `9d58f61`. Somebody who did not 
 | The promises' `Ledger` lost an `@Override` | As strict. The method is the same, though the compiler would no longer notice if the interface renamed it. |
 | `DeposedLeaderIT`'s first test and `OperatedKafkaIT` run their brokers without the gate of [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md) | As strict. Those brokers answer when deposed, as before. With the gate, these tests would no longer reach the client's own defences. |
 | So do the brokers of `tidewater chaos`, in runs with operations | As strict, for the same reason. Those runs do not test the gate, and their own producers stay open to E4. |
+
+## A second reader of the raw TLS check
+`LocalClusterBugsIT.isAnswered`, in the first table, was read by somebody who had not written it. **It is stricter than the wait that it replaced.** A timeout is neither an `SSLException` nor a `SocketException`, so a slow broker fails the test,
+and so does one that is not listening. Any byte of an answer counts, even a refusal's.
+
+It would also pass if the client hung up, because it did not trust the broker. That cannot happen here. The stranger of the first test has the same authority as the member that has just been answered on such a socket.
+The thief of the second trusts the new authority, with which another client has just been served. That broker is alone, so no lease closes its connections.
