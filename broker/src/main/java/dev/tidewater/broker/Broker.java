@@ -83,6 +83,12 @@ public final class Broker implements Callable<Integer> {
                     + " Several voters need it if their clients must authenticate.")
     private Optional<Path> peerSecret = Optional.empty();
 
+    @Option(
+            names = "--trust-empty-disk",
+            description = "On Kafka 3.9, starts on an empty disk although there are several voters. Only for a new"
+                    + " cluster, or while the others serve every partition without this broker.")
+    private boolean trustsEmptyDisk;
+
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a Kafka broker setting.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
@@ -112,6 +118,12 @@ public final class Broker implements Callable<Integer> {
         if (!givenUp.isEmpty() && (!node.hasDynamicQuorum() || givenUp.contains(id))) {
             throw new IllegalArgumentException(
                     "--give-up is for a cluster of several voters on Kafka 4, and names another broker");
+        }
+        if (voters.size() > 1 && !node.hasDynamicQuorum() && node.disk().isEmpty() && !trustsEmptyDisk) {
+            throw new IllegalArgumentException(
+                    "this disk is empty, and on Kafka 3.9 nothing keeps it from making the other brokers erase their"
+                            + " records. If the cluster is new, or the others serve every partition without this"
+                            + " broker, give --trust-empty-disk for this start. Otherwise see docs/brokers.md");
         }
         Properties settings = node.toProperties();
         settings.putAll(overrides);

@@ -42,7 +42,7 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
         return settings;
     }
 
-    /** Kafka 3.9's voters cannot join a quorum by themselves, so there none may lose its disk. */
+    /** Kafka 3.9's voters cannot join a quorum by themselves, so there an empty disk is refused. */
     boolean hasDynamicQuorum() {
         return voters.size() > 1 && KafkaConfig.configNames().contains(AUTO_JOIN);
     }

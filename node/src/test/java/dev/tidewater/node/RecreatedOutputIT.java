@@ -73,6 +73,7 @@ class RecreatedOutputIT {
                     "--dir=" + directory.resolve("kafka/" + index),
                     "--port=" + ports.get(index),
                     "--controller-port=" + quorum.get(index),
+                    "--trust-empty-disk",
                     "--voters=" + voters));
         }
         kafka = new StockKafka("127.0.0.1:" + ports.getFirst());

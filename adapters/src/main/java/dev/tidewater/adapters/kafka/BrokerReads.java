@@ -184,9 +184,11 @@ final class BrokerReads {
         // Reads may fetch more than they can keep. This keeps the responses of many brokers near their readers'
         // budgets.
         fetch.atMost(Math.max(allowedBytes, BACKLOG_BYTES));
+        long visit = connections.visits().current(broker);
         fetch.send(connections, broker, lane, IsolationLevel.READ_COMMITTED, waitMillis, result -> {
             switch (result) {
-                case Result.Ok<FetchResponse> ok -> receive(lane, sent, ok.value());
+                case Result.Ok<FetchResponse> ok ->
+                    receive(lane, sent, ok.value(), connections.visits().ofAnswer(broker, visit));
                 case Result.Failed<FetchResponse> failed -> {
                     // Those that wait for this broker would only fail in their turn, seconds later.
                     sent.addAll(waiting);
@@ -203,7 +205,7 @@ final class BrokerReads {
                 : epochs.before(read.leader(), read.offset());
     }
 
-    private void receive(Lane lane, List<Read> sent, FetchResponse response) {
+    private void receive(Lane lane, List<Read> sent, FetchResponse response, long visit) {
         List<Read> empty = new ArrayList<>();
         for (Read read : sent) {
             PartitionData share = Fetch.share(read.leader(), response);
@@ -220,7 +222,7 @@ final class BrokerReads {
                     empty.add(read);
                     continue;
                 }
-                unpack(read, share);
+                unpack(read, share, visit);
             }
             expectAgain(lane, read);
         }
@@ -236,7 +238,7 @@ final class BrokerReads {
                 waiting.addFirst(crowdedOut ? read.crowdedOutAt(now) : read.dueAt(now + RETRY_MILLIS));
             } else {
                 long end = Fetch.share(read.leader(), response).highWatermark();
-                read.then().accept(Result.ok(FetchedRecords.none(read.offset(), end)));
+                read.then().accept(Result.ok(sealed(FetchedRecords.none(read.offset(), end), visit)));
                 expectAgain(lane, read);
             }
         }
@@ -263,7 +265,7 @@ final class BrokerReads {
         return Optional.empty();
     }
 
-    private void unpack(Read read, PartitionData share) {
+    private void unpack(Read read, PartitionData share, long visit) {
         long stableEnd = share.lastStableOffset();
         Wanted wanted = new Wanted(
                 read.partition(), read.offset(), read.maxBytes(), read.epoch().isPresent());
@@ -279,7 +281,14 @@ final class BrokerReads {
                     }
                 }
             }
-            read.then().accept(decoded.result());
+            read.then().accept(decoded.result().map(records -> sealed(records, visit)));
         });
+    }
+
+    private static Records sealed(Records records, long visit) {
+        return records.withSeal(
+                visit == Visits.NONE
+                        ? Records.Seal.NONE
+                        : new Records.Seal(visit, records.seal().lastBatch()));
     }
 }

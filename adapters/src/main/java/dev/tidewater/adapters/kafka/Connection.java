@@ -13,6 +13,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ final class Connection {
     private final Endpoint broker;
     private final Node node;
     private final Deque<Call> queue = new ArrayDeque<>();
+    private final Visits visits;
+    private @Nullable KafkaChannel readOn;
     private @Nullable Call inFlight;
     private boolean dialling;
     private boolean connected;
@@ -51,7 +54,9 @@ final class Connection {
     private long sentMillis;
 
     /** NetworkClient keeps one socket for each node id, so every connection poses as a node of its own. */
-    Connection(NetworkClient client, Selector selector, Pace pace, Timers timers, Endpoint broker, int id) {
+    Connection(
+            NetworkClient client, Selector selector, Pace pace, Timers timers, Visits visits, Endpoint broker, int id) {
+        this.visits = visits;
         this.selector = selector;
         this.pace = pace;
         this.client = client;
@@ -151,12 +156,25 @@ final class Connection {
                 return;
             }
             inFlight = call;
+            if (call.request().apiKey() == ApiKeys.FETCH || call.request().apiKey() == ApiKeys.LIST_OFFSETS) {
+                noteSocket();
+            }
             activeMillis = timers.nowMillis();
             sentMillis = activeMillis;
             client.send(
                     client.newClientRequest(node.idString(), call.request(), now, true, BACKSTOP_MILLIS, null), now);
         } else {
             timers.wakeBy(timers.nowMillis() + DIAL_CHECK_MILLIS);
+        }
+    }
+
+    /** Channels that have the same id are equal, so only their identity tells them apart. */
+    @SuppressWarnings("ReferenceEquality")
+    private void noteSocket() {
+        KafkaChannel channel = selector.channel(node.idString());
+        if (channel != readOn) {
+            readOn = channel;
+            visits.onNewSocket(broker);
         }
     }
 
@@ -173,6 +191,9 @@ final class Connection {
                 // The broker reads nothing more from this socket until its whole pause is over.
                 client.close(node.idString());
                 connected = false;
+            }
+            if (call.request().apiKey() == ApiKeys.FETCH) {
+                visits.onFetched(broker, response.requestHeader().apiVersion());
             }
             inFlight = null;
             call.then().accept(Result.ok(response.responseBody()));

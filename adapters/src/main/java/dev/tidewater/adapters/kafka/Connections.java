@@ -51,6 +51,7 @@ final class Connections implements AutoCloseable {
     private final Throttles throttles;
     private final Outages outages;
     private final Timers timers;
+    private final Visits visits = new Visits();
     private final Map<Slot, Connection> bySlot = new HashMap<>();
     private final Map<Endpoint, Map<Lane, Pace>> paces = new HashMap<>();
     private final List<Connection> byId = new ArrayList<>();
@@ -115,6 +116,10 @@ final class Connections implements AutoCloseable {
             return false;
         }
         return choose(broker, lane).isIdle();
+    }
+
+    Visits visits() {
+        return visits;
     }
 
     Pace pace(Endpoint broker, Lane lane) {
@@ -232,7 +237,7 @@ final class Connections implements AutoCloseable {
     private Connection connection(Slot slot) {
         return bySlot.computeIfAbsent(slot, unused -> {
             byId.add(new Connection(
-                    client, selector, pace(slot.broker(), slot.lane()), timers, slot.broker(), byId.size()));
+                    client, selector, pace(slot.broker(), slot.lane()), timers, visits, slot.broker(), byId.size()));
             return byId.getLast();
         });
     }

@@ -65,6 +65,8 @@ final class FetchedRecords {
     private long nextOffset;
     private int leaderEpoch = Records.NO_EPOCH;
     private long batchEnd;
+    private @Nullable RecordBatch latest;
+    private @Nullable RecordBatch beforeLatest;
     private int nextRecordBytes;
     private long passedBytes;
     private long allowedBytes = MOST_PASSED_BYTES;
@@ -151,7 +153,18 @@ final class FetchedRecords {
         long likely = Math.min(
                 wanted.maxBytes(), Math.max(LEAST_FETCH_BYTES, cut ? usedBytes + usedBytes / 4L : 2L * usedBytes));
         long fetchBytes = Math.min(Integer.MAX_VALUE, Math.max(likely, largestBatchBytes + largestBatchBytes / 4L));
-        return new Decoded(Result.ok(flaws.addTo(records)), (int) fetchBytes, open != null && stoppedInBatch);
+        return new Decoded(
+                Result.ok(flaws.addTo(records).withSeal(new Records.Seal(Visits.NONE, lastBatch()))),
+                (int) fetchBytes,
+                open != null && stoppedInBatch);
+    }
+
+    /** The read may have stopped inside the latest batch, or before it. */
+    private long lastBatch() {
+        RecordBatch last = latest != null && latest.baseOffset() < nextOffset ? latest : beforeLatest;
+        return last != null && hasAdvanced() && nextOffset <= last.nextOffset()
+                ? LastBatch.fingerprintOf(last)
+                : LastBatch.NONE;
     }
 
     private Result<Records> damaged(Exception cause) {
@@ -191,6 +204,8 @@ final class FetchedRecords {
             // The checksum does not cover the base offset.
             require(previousEnd <= batch.baseOffset() && batch.baseOffset() < batchEnd, "a batch is out of order");
             require(!(batch.isControlBatch() && batch.isCompressed()), "a transaction's marker is compressed");
+            beforeLatest = latest;
+            latest = batch;
             int start = bytes.arrayOffset() + bytes.position() + usedBytes;
             usedBytes += batch.sizeInBytes();
             largestBatchBytes = Math.max(largestBatchBytes, batch.sizeInBytes());

@@ -132,6 +132,13 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
+        Consumer<Result<Result.Done>> answer = routes.watching(io.onLoop(then));
+        Consumer<Leader> check = leader -> new LastBatch(connections, offsets, leader, offset, lastBatch).check(answer);
+        io.submit(() -> routes.find(partition, Answers.onOk(answer, check)));
+    }
+
+    @Override
     public void extent(Partition partition, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.extent(partition, io.onLoop(then)));
     }
@@ -236,6 +243,11 @@ public final class KafkaLog implements Log, AutoCloseable {
                 leader -> new ProducerSearch(connections, offsets, guards, timers, leader, producerId, answer)
                         .start(floor, clock::earliestMillis);
         io.submit(() -> routes.find(partition, Answers.onOk(answer, search)));
+    }
+
+    @Override
+    public long unseenRestarts() {
+        return connections.visits().unseenRestarts();
     }
 
     @Override

@@ -52,7 +52,15 @@ final class ReceiptCheck {
                 Answers.onOk(
                         then,
                         extent -> receipt.isLost(leader.positionAt(extent.end()), extent.start(), epochEnd)
+                                .filter(lost -> lost || !mayBeHidden(extent.start()))
                                 .ifPresentOrElse(this::answer, this::fetchBatch)));
+    }
+
+    /** An old broker can lose a tail within one epoch, and then only the batch tells. */
+    private boolean mayBeHidden(long logStart) {
+        return connections.visits().unseenRestarts() != Visits.NONE
+                && receipt.batch().isPresent()
+                && logStart < receipt.end().offset();
     }
 
     /** The requests went by name, so they may have reached a topic that has only just taken it. */

@@ -231,7 +231,8 @@ public final class UnreadCopy {
             saved.lossIn(partition.topic(), partition.partition(), start, end).ifPresent(losses::add);
             saved.readEndsOf(partition.partition()).stream()
                     .filter(read -> read.offset() > start && read.offset() <= end)
-                    .flatMap(read -> lostTail(consumer, partition, read).stream())
+                    .flatMap(read ->
+                            lostTail(consumer, partition, read).or(() -> lostBatch(log, partition, read)).stream())
                     .findFirst()
                     .ifPresent(losses::add);
         }
@@ -291,9 +292,21 @@ public final class UnreadCopy {
             return Optional.empty();
         } catch (LogTruncationException e) {
             consumer.seek(partition, read.offset());
-            return Optional.of(partition + ": it has lost records that had been read, before offset " + read.offset()
-                    + ". They stay in the state, and those that have taken their offsets are skipped");
+            return Optional.of(lossBefore(partition, read));
         }
+    }
+
+    /** The same for a loss that kept its leader epoch. It blocks, so the log must answer on another thread. */
+    static Optional<String> lostBatch(Log log, TopicPartition partition, ReadEnd read) {
+        return read.hasLastBatch()
+                        && LastBatch.isLost(log, new Partition(partition.topic(), partition.partition()), read)
+                ? Optional.of(lossBefore(partition, read))
+                : Optional.empty();
+    }
+
+    private static String lossBefore(TopicPartition partition, ReadEnd read) {
+        return partition + ": it has lost records that had been read, before offset " + read.offset()
+                + ". They stay in the state, and those that have taken their offsets are skipped";
     }
 
     /** The consumer's own end offsets stop at the first open transaction. */

@@ -70,7 +70,7 @@ final class BrokerProcess implements AutoCloseable {
     private static List<BrokerProcess> startAll(List<BrokerProcess> brokers) throws IOException {
         try {
             for (BrokerProcess broker : brokers) {
-                broker.launch();
+                broker.launch(isKafka39() ? new String[] {"--trust-empty-disk"} : new String[0]);
             }
             brokers.forEach(BrokerProcess::awaitServing);
             return brokers;

@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -24,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An input with one replica. The open bug depends on Kafka's timing, so a run may miss it. */
+/** An input with one replica. */
 @Timeout(240)
 class LoneCopyIT {
     private static final String VERSION = "tidewater.kafka";
@@ -60,32 +63,98 @@ class LoneCopyIT {
 
     @Test
     void aLostTailIsSeenOnKafka39() throws IOException {
-        assumeTrue(
-                Files.exists(Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
-                "'./tidewater test' fetches Kafka 3.9");
-        System.setProperty(VERSION, "3.9");
+        useKafka39();
+        try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
+            Partition partition = new Partition(kafka.createTopic(1), 0);
+            append(kafka, partition, 1);
+            long producer = ((Result.Ok<Long>) answerTo(kafka, kafka.log::newProducerId)).value();
+            Receipt keptReceipt = TruncationIT.publish(kafka, partition, producer, 0);
+            Records kept = readOn(kafka, partition, 0, 1 << 20);
+            Path segment = segmentOf(partition);
+            long keptBytes = Files.size(segment);
+            append(kafka, partition, 2);
+            Receipt lostReceipt = TruncationIT.publish(kafka, partition, producer, 1);
+            Records read = readOn(kafka, partition, 0, 1 << 20);
+            assertThat(read.nextOffset()).isEqualTo(5);
+            assertThat(readOn(kafka, partition, 0, 1 << 20).seal()).isEqualTo(read.seal());
+            assertThat(recheck(kafka, partition, read)).isInstanceOf(Result.Ok.class);
+            long restarts = kafka.log.unseenRestarts();
+
+            crash(kafka, segment, keptBytes);
+            assertThat(recheck(kafka, partition, read))
+                    .as("in a shorter log")
+                    .asString()
+                    .contains("TRUNCATED");
+            append(kafka, partition, 6);
+
+            assertThat(readOn(kafka, partition, 5, 1 << 20).seal().visit())
+                    .as("which makes a range check its last batch")
+                    .isNotIn(0L, read.seal().visit());
+            assertThat(recheck(kafka, partition, read)).asString().contains("TRUNCATED");
+            assertThat(recheck(kafka, partition, kept)).isInstanceOf(Result.Ok.class);
+            assertThat(kafka.log.unseenRestarts()).isNotEqualTo(restarts);
+            assertThat(TruncationIT.hasLost(kafka, lostReceipt)).isTrue();
+            assertThat(TruncationIT.hasLost(kafka, keptReceipt)).isFalse();
+            ReadEnd saved = new ReadEnd(5, read.leaderEpoch(), read.seal().lastBatch());
+            assertThat(LastBatch.isLost(kafka.log, partition, saved)).isTrue();
+
+            answerTo(kafka, (Consumer<Result<Result.Done>> then) -> kafka.log.trim(partition, 5, then));
+            assertThat(recheck(kafka, partition, read))
+                    .as("of a batch that is deleted")
+                    .isInstanceOf(Result.Ok.class);
+        }
+    }
+
+    /** The open bug depends on Kafka's timing, so a run may miss it. */
+    @Test
+    void aReceiptWithNoBatchShowsALostTailOnKafka39() throws IOException {
+        useKafka39();
         try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
             Partition partition = new Partition(kafka.createTopic(1), 0);
             append(kafka, partition, 2);
             Path segment = segmentOf(partition);
             long keptBytes = Files.size(segment);
-            append(kafka, partition, 3);
-            Result<Records> read = answerTo(kafka, then -> kafka.log.read(partition, 0, 1 << 20, then));
-            int epoch = ((Result.Ok<Records>) read).value().leaderEpoch();
+            long producer = ((Result.Ok<Long>) answerTo(kafka, kafka.log::newProducerId)).value();
+            Receipt receipt = new Receipt(
+                    partition,
+                    TruncationIT.publish(kafka, partition, producer, 0).end(),
+                    Optional.empty());
+            readOn(kafka, partition, 0, 1 << 20);
 
-            kafka.brokers.getFirst().kill();
-            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-                file.truncate(keptBytes);
-            }
-            kafka.brokers.getFirst().restart();
+            crash(kafka, segment, keptBytes);
             append(kafka, partition, 6);
-            Result<Records> readOn = answerTo(kafka, then -> kafka.log.readOn(partition, 5, epoch, 1 << 20, then));
+            boolean seen = TruncationIT.hasLost(kafka, receipt);
 
-            KnownBug.allowFailure(
-                    "K51",
-                    "Ok[",
-                    () -> assertThat(readOn.map(Records::nextOffset)).asString().contains("TRUNCATED"));
+            KnownBug.allowFailure("I10", "to be true", () -> assertThat(seen).isTrue());
         }
+    }
+
+    private static void useKafka39() {
+        assumeTrue(
+                Files.exists(Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
+                "'./tidewater test' fetches Kafka 3.9");
+        System.setProperty(VERSION, "3.9");
+    }
+
+    private static void crash(KafkaFixture kafka, Path segment, long keptBytes) throws IOException {
+        kafka.brokers.getFirst().kill();
+        try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+            file.truncate(keptBytes);
+        }
+        kafka.brokers.getFirst().restart();
+    }
+
+    private static Records readOn(KafkaFixture kafka, Partition partition, long offset, int maxBytes) {
+        Result<Records> read =
+                answerTo(kafka, then -> kafka.log.readOn(partition, offset, Records.NO_EPOCH, maxBytes, then));
+        return ((Result.Ok<Records>) read).value();
+    }
+
+    private static Result<Result.Done> recheck(KafkaFixture kafka, Partition partition, Records read) {
+        return answerTo(
+                kafka,
+                then -> kafka.log.recheck(
+                        partition, read.nextOffset(), read.seal().lastBatch(), then));
     }
 
     private static void append(KafkaFixture kafka, Partition partition, int records) {

@@ -44,6 +44,9 @@ class TruncationIT {
             long keptBytes = Files.size(segment);
             append(kafka, partition, 3);
             assertThat(read(kafka, partition, 0).map(Records::nextOffset)).isEqualTo(Result.ok(5L));
+            assertThat(read(kafka, partition, 0).map(Records::seal))
+                    .as("this broker's epochs are enough")
+                    .isEqualTo(Result.ok(Records.Seal.NONE));
             int lostEpoch =
                     ((Result.Ok<Records>) read(kafka, partition, 0)).value().leaderEpoch();
 
@@ -117,7 +120,7 @@ class TruncationIT {
         }
     }
 
-    private static Receipt publish(KafkaFixture kafka, Partition partition, long producer, int sequence) {
+    static Receipt publish(KafkaFixture kafka, Partition partition, long producer, int sequence) {
         ByteWriter record = new ByteWriter(16);
         OutputRecords.write(record, new byte[1], new byte[1]);
         Position end = eventually(() -> kafka.<Position>call(then -> kafka.log.publish(
@@ -132,7 +135,7 @@ class TruncationIT {
         return new Receipt(partition, end, Optional.of(new Receipt.Batch(producer, sequence)));
     }
 
-    private static boolean hasLost(KafkaFixture kafka, Receipt receipt) {
+    static boolean hasLost(KafkaFixture kafka, Receipt receipt) {
         return eventually(() -> kafka.<Boolean>call(then -> kafka.log.hasLost(receipt, then)));
     }
 

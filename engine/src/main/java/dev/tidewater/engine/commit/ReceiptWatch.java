@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /**
  * Holds partitions to their receipts. It asks for their ends now and then, which is cheap, and looks closer only at one that
- * has another leader epoch or has become shorter.
+ * has another leader epoch or has become shorter, or whose broker may have restarted unseen.
  */
 public final class ReceiptWatch {
     /** Every worker asks, so wider topics are asked about less often. */
@@ -34,6 +34,11 @@ public final class ReceiptWatch {
     private final Holder holder;
     private final Set<Receipt> checking = new HashSet<>();
 
+    /** Those that were held when a broker may last have restarted unseen, and have not been found since. */
+    private final Set<Receipt> doubted = new HashSet<>();
+
+    private long unseenRestarts;
+
     public ReceiptWatch(Ports ports, Holder holder) {
         this.ports = ports;
         this.holder = holder;
@@ -50,11 +55,24 @@ public final class ReceiptWatch {
 
     private void surveyLater(Duration interval, long round) {
         ports.loop().schedule(interval, () -> {
-            holder.receipts().stream()
+            List<Receipt> held = holder.receipts();
+            noteDoubts(held);
+            held.stream()
                     .collect(Collectors.groupingBy(it -> it.partition().topic(), TreeMap::new, Collectors.toList()))
                     .forEach((topic, receipts) -> survey(topic, receipts, round));
             surveyLater(interval, round + 1);
         });
+    }
+
+    private void noteDoubts(List<Receipt> held) {
+        long restarts = ports.log().unseenRestarts();
+        if (restarts != unseenRestarts) {
+            unseenRestarts = restarts;
+            held.stream().filter(receipt -> receipt.batch().isPresent()).forEach(doubted::add);
+        }
+        if (!doubted.isEmpty()) {
+            doubted.retainAll(new HashSet<>(held));
+        }
     }
 
     private void survey(String topic, List<Receipt> receipts, long round) {
@@ -86,6 +104,13 @@ public final class ReceiptWatch {
                     receipt,
                     () -> holder.onSuperseded(
                             receipt, Optional.of(new Receipt(receipt.partition(), renewed, Optional.empty()))));
+        } else if (doubted.contains(receipt)) {
+            long restarts = unseenRestarts;
+            check(receipt, () -> {
+                if (restarts == unseenRestarts) {
+                    doubted.remove(receipt);
+                }
+            });
         }
     }
 

@@ -64,6 +64,10 @@ public final class InputQueue {
     private @Nullable WatermarkRule rule;
     private long readOffset;
     private ReadEnds readEnds = ReadEnds.NONE;
+
+    /** The {@linkplain Records.Seal#visit visit} in which the log was last seen to have the batches of its read ends. */
+    private long checkedVisit;
+
     private long readWatermark = WatermarkRule.NONE;
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
@@ -112,6 +116,7 @@ public final class InputQueue {
         watermarkRule.ifPresent(it -> it.onStart(checkpoint));
         readOffset = checkpoint.offset();
         readEnds = new ReadEnds(checkpoint.readEnds());
+        checkedVisit = 0;
         readWatermark = checkpoint.watermark();
         nextRecordBytes = 0;
         problem = "";
@@ -276,12 +281,29 @@ public final class InputQueue {
     void onLookBack(Records records) {
         if (readEnds.ends().isEmpty() && records.nextOffset() >= readOffset) {
             readEnds = readEnds.after(records);
+            checkedVisit = 0;
         }
     }
 
     /** What the range had seen that cannot be of the same log as a batch which it would otherwise take. */
     Optional<ReadEnd> contradictedBy(InputBatch batch) {
         return reaches(batch) ? readEnds.contradictedBy(batch.records()) : Optional.empty();
+    }
+
+    /** What must be found in the log again, after this read, before the range may take it. */
+    List<ReadEnd> toRecheckFor(long fromOffset, Records records) {
+        long visit = records.seal().visit();
+        boolean reached = readOffset >= fromOffset && readOffset <= records.nextOffset();
+        return visit == 0 || visit == checkedVisit || !reached
+                ? List.of()
+                : readEnds().stream().filter(ReadEnd::hasLastBatch).toList();
+    }
+
+    /** That counts only if the range has read nothing else meanwhile. */
+    void onRechecked(long fromOffset, Records records, List<ReadEnd> found) {
+        if (found.equals(toRecheckFor(fromOffset, records))) {
+            checkedVisit = records.seal().visit();
+        }
     }
 
     private boolean reaches(InputBatch batch) {
@@ -351,9 +373,11 @@ public final class InputQueue {
         }
         boolean checked = batch.fromOffset() == readOffset && namedEpoch == readEpoch();
         if (!(checked || readEnds.areContinuedBy(records))
-                || contradictedBy(batch).isPresent()) {
+                || contradictedBy(batch).isPresent()
+                || !toRecheckFor(batch.fromOffset(), records).isEmpty()) {
             return;
         }
+        checkedVisit = records.seal().visit();
         reading = RangeStatus.Reading.WELL;
         problem = "";
         nextRecordBytes = records.nextRecordBytes();

@@ -342,8 +342,15 @@ public final class Inputs {
                 }
                 onInput.run();
             };
-            if (result instanceof Result.Ok) {
-                check.admit(use);
+            if (result instanceof Result.Ok<Records>(Records records)) {
+                Rechecks.after(
+                        ports.log(),
+                        source,
+                        from.offset(),
+                        records,
+                        source.equals(layout.source(partition)) ? queues.getOrDefault(partition, List.of()) : List.of(),
+                        this::onFailure,
+                        () -> check.admit(use));
             } else {
                 use.run();
             }

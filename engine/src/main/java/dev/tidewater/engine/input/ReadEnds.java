@@ -50,7 +50,8 @@ record ReadEnds(List<ReadEnd> ends) {
         Stream<ReadEnd> ahead = ends.stream().filter(end -> end.offset() > next);
         Stream<ReadEnd> own = records.leaderEpoch() == Records.NO_EPOCH
                 ? Stream.empty()
-                : Stream.of(new ReadEnd(next, records.leaderEpoch()));
+                : Stream.of(
+                        new ReadEnd(next, records.leaderEpoch(), records.seal().lastBatch()));
         return new ReadEnds(ReadEnd.from(next, Stream.concat(ahead, own)));
     }
 }

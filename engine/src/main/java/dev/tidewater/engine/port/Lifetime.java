@@ -279,6 +279,16 @@ public final class Lifetime {
         }
 
         @Override
+        public void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
+            outer.log().recheck(partition, offset, lastBatch, whileAlive(then));
+        }
+
+        @Override
+        public long unseenRestarts() {
+            return outer.log().unseenRestarts();
+        }
+
+        @Override
         public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
             outer.log().hasLost(receipt, whileAlive(then));
         }

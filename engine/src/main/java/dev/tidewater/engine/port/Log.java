@@ -90,6 +90,16 @@ public interface Log {
     }
 
     /**
+     * Fails with {@link Result.Fault#TRUNCATED} if the log no longer has the batch that an earlier read, in any process, found
+     * before this offset. It succeeds if retention or compaction has removed or changed that batch.
+     *
+     * @param lastBatch from that read's {@link Records.Seal}
+     */
+    default void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
+        then.accept(Result.ok(Result.Done.DONE));
+    }
+
+    /**
      * Finds an end that is past every record acknowledged, to anybody, before this call. It fails rather than take the word
      * of a leader that may have been deposed, so like a write it needs the partition's replicas.
      */
@@ -217,6 +227,11 @@ public interface Log {
      */
     default void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
         then.accept(Result.ok(false));
+    }
+
+    /** Changes whenever a broker may have restarted and kept its leader epochs. It stays 0 with brokers that never do that. */
+    default long unseenRestarts() {
+        return 0;
     }
 
     /** The ends of a topic's first so many partitions, with one request to each leader. Any of them may be out of date. */

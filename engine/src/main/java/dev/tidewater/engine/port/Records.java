@@ -29,7 +29,8 @@ public record Records(
         int leaderEpoch,
         List<Oversized> oversized,
         int nextRecordBytes,
-        List<Flaw> flaws) {
+        List<Flaw> flaws,
+        Seal seal) {
     public static final int NO_EPOCH = -1;
 
     /** The memory that a record takes in a reader's queue, apart from its key and value. */
@@ -38,6 +39,17 @@ public record Records(
     /** A record of over {@link Log#MAX_RECORD_BYTES}, with its true lengths. The columns have only the starts of its key and value. */
     public record Oversized(int index, int keyBytes, int valueBytes) {
         public static final int KEPT_BYTES = 1024;
+    }
+
+    /**
+     * What shows a lost tail where the leader epoch may not, because an old broker can keep its epoch through a restart.
+     *
+     * @param visit the same for two reads only if the same broker process answered both
+     * @param lastBatch a fingerprint of the batch before the next offset, for {@link Log#recheck}; or 0
+     */
+    public record Seal(long visit, long lastBatch) {
+        /** The broker's epochs show every loss. */
+        public static final Seal NONE = new Seal(0, 0);
     }
 
     /** Offsets that not every reader may pass. */
@@ -85,7 +97,8 @@ public record Records(
                 leaderEpoch,
                 oversized,
                 nextRecordBytes,
-                List.of());
+                List.of(),
+                Seal.NONE);
     }
 
     /** Whole records, and nothing known of the next. */
@@ -157,16 +170,25 @@ public record Records(
     }
 
     public Records withFlaws(List<Flaw> others) {
-        return with(count, nextOffset, nextRecordBytes, others);
+        return with(count, nextOffset, nextRecordBytes, others, seal);
+    }
+
+    public Records withSeal(Seal other) {
+        return with(count, nextOffset, nextRecordBytes, flaws, other);
     }
 
     /** As if the read had stopped at an offset, before any flaw that matters. */
     Records before(long offset) {
         int found = Arrays.binarySearch(offsets, 0, count, offset);
-        return with(found >= 0 ? found : -1 - found, offset, 0, List.of());
+        return with(
+                found >= 0 ? found : -1 - found,
+                offset,
+                0,
+                List.of(),
+                new Seal(seal.visit(), offset == nextOffset ? seal.lastBatch() : 0));
     }
 
-    private Records with(int kept, long next, int nextBytes, List<Flaw> others) {
+    private Records with(int kept, long next, int nextBytes, List<Flaw> others, Seal otherSeal) {
         return new Records(
                 kept,
                 data,
@@ -181,6 +203,7 @@ public record Records(
                 leaderEpoch,
                 oversized,
                 nextBytes,
-                others);
+                others,
+                otherSeal);
     }
 }

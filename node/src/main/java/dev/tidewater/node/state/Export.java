@@ -132,6 +132,9 @@ final class Export {
                 out.writeStartObject();
                 out.writeNumberField("offset", read.offset());
                 out.writeNumberField("leader_epoch", read.leaderEpoch());
+                if (read.hasLastBatch()) {
+                    out.writeNumberField("last_batch", read.lastBatch());
+                }
                 out.writeEndObject();
             }
             out.writeEndArray();

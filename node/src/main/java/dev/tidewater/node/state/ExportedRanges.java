@@ -100,7 +100,10 @@ final class ExportedRanges implements StartPositions {
             if (epoch < 0 || epoch > Integer.MAX_VALUE) {
                 throw new IllegalArgumentException(epoch + " is not a leader epoch");
             }
-            return new ReadEnd(end.number("offset"), (int) epoch);
+            return new ReadEnd(
+                    end.number("offset"),
+                    (int) epoch,
+                    end.optionalNumber("last_batch").orElse(0));
         });
     }
 

@@ -314,6 +314,9 @@ public final class Cluster implements AutoCloseable {
                     "--controller-port=" + place.second().port(),
                     "--id=" + (brokers.size() + 1),
                     "--voters=" + voters));
+            if (launcher.kafka().equals("3.9")) {
+                arguments.add("--trust-empty-disk");
+            }
             secrets.ifPresent(own -> arguments.addAll(own.brokerArguments(place.endpoint(), place.second())));
             if (shape.operations()) {
                 arguments.addAll(SETTINGS_FOR_OPERATIONS);
