@@ -53,6 +53,7 @@ public sealed interface Message {
      * @param obstacle what it could not decode there
      * @param unreadable why its trials fail to read their samples, if they keep doing so
      * @param timeoutMillis its own failure timeout, which sets how often it beats
+     * @param rejoins whether this process has had a term before
      */
     @Case(3)
     record Join(
@@ -65,10 +66,12 @@ public sealed interface Message {
             @Field(7) StoreCheck store,
             @Field(8) Optional<String> unreadable,
             @Field(9) Optional<JobId> sender,
-            @Field(value = 71, optional = true) long timeoutMillis)
+            @Field(value = 71, optional = true) long timeoutMillis,
+            @Field(value = 90, optional = true) boolean rejoins)
             implements Notice {
         public Join unableToRead(String why) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender, timeoutMillis);
+            return new Join(
+                    job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender, timeoutMillis, rejoins);
         }
 
         public Join afterTrial(Optional<String> found) {
@@ -82,15 +85,17 @@ public sealed interface Message {
                     store,
                     Optional.empty(),
                     sender,
-                    timeoutMillis);
+                    timeoutMillis,
+                    rejoins);
         }
 
         public Join with(StoreCheck latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, latest, unreadable, sender, timeoutMillis);
+            return new Join(
+                    job, nonce, info, code, tried, obstacle, latest, unreadable, sender, timeoutMillis, rejoins);
         }
 
         public Join from(Optional<JobId> latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest, timeoutMillis);
+            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest, timeoutMillis, rejoins);
         }
     }
 
@@ -221,12 +226,20 @@ public sealed interface Message {
     @Case(70)
     record Challenge(@Field(1) long nonce, @Field(2) StoreChallenge challenge) implements Notice {}
 
-    /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. The same goes for damage. */
+    /**
+     * Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. The same goes for damage.
+     *
+     * @param seen those of the worker's checkpoints with a way back whose newer runs the store has
+     * @param strayed the epochs of the others, if the store has all that their ways back need
+     */
     @Case(16)
     record LostRuns(
             @Field(1) long nonce,
             @Field(2) List<Run> runs,
-            @Field(53) Optional<ScrubStatus> scrub) implements Notice {}
+            @Field(53) Optional<ScrubStatus> scrub,
+            @Field(100) List<Checkpoint> seen,
+            @Field(101) List<Epoch> strayed)
+            implements Notice {}
 
     /** Controller to worker: the operator wants the runs of the savepoint that the job started from to be rewritten now. */
     @Case(17)
