@@ -176,6 +176,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+            outer.log().timeFollowers(topic, partitions, whileAlive(then));
+        }
+
+        @Override
         public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
             outer.log().idleExtent(partition, partitions, whileAlive(then));
         }
@@ -276,6 +281,16 @@ public final class Lifetime {
         public void traceProducer(
                 Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
             outer.log().traceProducer(partition, producerId, floor, whileAlive(then));
+        }
+
+        @Override
+        public void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
+            outer.log().recheck(partition, offset, lastBatch, whileAlive(then));
+        }
+
+        @Override
+        public long unseenRestarts() {
+            return outer.log().unseenRestarts();
         }
 
         @Override
