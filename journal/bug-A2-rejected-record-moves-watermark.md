@@ -19,12 +19,16 @@ nothing, whatever the function says.
 
 It costs a hash and a decoding of the key for each record and range, and with `EventTime.ofRecords` also a decoding of the value.
 
-Most checks need no state, though, and any range can make those. So a record that would move the watermark on by over a minute, or give it its first value, is first run through the function by every range that reads it
-(`DryCall`). That run ends where the function turns to state, timers or a service, and nothing of it is kept. If by then the function or an output's codec has called the record bad, or has failed in a stage that sends failures to the dead letters, it moves nothing. This too follows from the log alone.
-It costs such a record one more call for each range of its partition, on workers that may not own its key. `allowingFutureTimes()` turns it off.
+Most checks need no state, though, and any range can make those. So a record that would move the watermark is first run through the function by every range that reads it
+(`DryCall`). That run ends where the function turns to state, timers or a service, and nothing of it is kept. If by then the function or an output's codec has called the record bad, has failed in a stage that sends failures to the dead letters,
+or has emitted more than any topic or any call may take, it moves nothing. This too follows from the log alone.
+A stage with no dead letters rejects nothing, but blocks. There only a leap of over a minute is run in this way, and none with `allowingFutureTimes()`.
 
-It does not cover a record that moves the watermark by a minute or less, or one that is rejected only after the function has used its context. Those move the watermark as they would if they were accepted.
-A job can check for either in its timestamp function, which every range runs for every record.
+It costs each such record one more decoding and call for each range of its partition, on workers that may not own its key. That is at most a thousand records for each second of event time.
+A function that hangs before it uses its context can therefore cost one restart of each worker with a range of that partition, as a timestamp function can.
+
+It does not cover a verdict that the log does not hold: one that rests on state, timers or a service, or on an output topic's `max.message.bytes`. Such a record moves the watermark as it would if it were accepted.
+That is never silent, since its dead letter's reason then says so. A job can avoid it by checking times before it uses its context, or in its timestamp function.
 
 ## Test
 `WrongTimesTest.aRecordWithAMissingOrUndecodableKeyMovesNoWatermark`, `aValueThatCannotBeDecodedMovesNoWatermarkThatGoesByKafkasTimestamps` and
@@ -36,9 +40,21 @@ A record of today that a filter rejected still made the rest of a backfill late.
 fail without the dry call. `aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate` is what is left, and is expected to fail.
 
 At first the dry call saw only a `BadRecordException` from the function itself. A record that went to the dead letters through `OnFailure.DEAD_LETTER`, or because a codec refused what it emitted, still moved the watermark.
-`aRecordOfTodayOnWhichTheFunctionOrACodecFailsMakesNoEventOfABackfillLate` fails without the fix. A record whose output is only too large still moves it, since that limit is a topic's setting and can change.
-Whether a record is a leap goes by the range's own watermark. By reading, that follows from the log alone unless the partition has been idle, which PR32 excepts.
+`aRecordOfTodayOnWhichTheFunctionOrACodecFailsMakesNoEventOfABackfillLate` fails without the fix. 
+A second look found three cases that needed no state and still moved it: a step of a minute or less, a job that allows future times, and an output that is too large whatever the topic's settings.
+`aRejectedRecordThatIsOnlySecondsAheadMovesNoWatermark`, `aRejectedRecordMovesNoWatermarkOfAJobThatAllowsFutureTimes` and `aRecordOfTodayWhoseOutputNoTopicCouldTakeMakesNoEventOfABackfillLate` fail without their fixes.
 A function that fails at random, as one that calls another system directly can, may get different verdicts in two ranges.
 
-The part that needs state has no fix while the log alone decides the watermark (PR32). Such a verdict needs its key's state, which one range has. If that range alone ignored the record, which events are late
-would depend on where the partition is cut. If every range waited for the verdict, a blocked or moving range would stop its neighbours, and the verdict would have to be kept until the slowest had passed it.
+## What cannot be fixed
+Take a partition with two ranges. Eve's record of today is in the first, and behind it comes Ann's record of yesterday, in the second. Eve's range is blocked at an earlier record, and so has not come to hers.
+
+| | first run | second run |
+| --- | --- | --- |
+| what a service, her state or a topic's limit will make of Eve's record | it is rejected | it is accepted |
+| the right answer for Ann's | it counts | it is late |
+
+The two runs are the same on every node until Eve's range goes on. Ann's range must decide before that, since a blocked call stops only its own range (PR58), so it is wrong in one of them.
+It cannot take the verdict when it happens to be there and go on without it otherwise, since timing would then say which events are late (PR32). Nor can it ignore every record whose verdict is open: in a job with state that is all of them, and no window would ever close.
+To believe a leap only once another record has confirmed it fails in the same way with two such records.
+
+So no rule keeps PR32 and PR58 and also ignores every rejected record. That is all that is proved. A design in which the ranges of a partition wait for each other's verdicts could do it, and would give up PR58 and moves that stop only their own range.

@@ -1,6 +1,6 @@
 # V3. After a move or a pause, a key's old request can end after its later ones
 
-**Open.** Rank 2, wrong answer. A request that a fenced worker had already begun can still reach its service after the new owner's later ones, if it is held up for longer than the service's timeout, so a request that writes can leave an old value. Put a version from the key's state in each such request, and have the other system refuse an older one.
+**Open.** Rank 2, wrong answer. A request that a fenced worker had already begun can still reach its service after the new owner's later ones, if it is held up for longer than the service's timeout, or for a minute if that timeout is over an hour, so a request that writes can leave an old value. Put a version from the key's state in each such request, and have the other system refuse an older one.
 
 ## How it showed
 A key's first request took 25 s, and the job grew meanwhile. The new owner made all three of its requests, and the old one ended 24 s after them. A split on one worker did the same. The job's own results were right.
@@ -12,18 +12,19 @@ A release discarded a waiting call, but neither ended its request nor waited for
 Fixed for moves, and for fences as far as timeouts hold.
 
 - A term has one request open for each key, whichever of its ranges holds the key.
-- A release to another worker waits until the range's open requests have ended.
-- A term begins a request only within `failure-timeout` of sealing a commit that counts (`RequestLease`). So a worker that wakes, or is cut off, begins none.
-- A range that begins after a fence holds its requests for that lease and the service's timeout (`RecentFences`). A move in that time passes the wait on.
+- A release to another worker waits until the range's open requests have ended, however long that takes. After a minute `status` names the wait, and the way out, which is to restart that worker.
+- A term begins a request only within one lease of sealing a commit that counts (`RequestLease`). So a worker that wakes, or is cut off, begins none. The lease is `failure-timeout` at first, and doubles whenever two commits in a row outlast it.
+- Its checkpoints state that lease plus the longest timeout that it has used, and no request begins until a commit that counts has stated enough for it.
+- A range that begins after a fence holds its requests for as long as the fenced owner's checkpoint says (`RecentFences`). A move or another failover in that time passes the wait on. `status` names a wait of over a minute.
 
-A job without services pays nothing. In one with services, a move stops a range for as long as its slowest open request, and for a minute at most.
-After a failover, requests wait 11.5 s with the defaults. The first request after an idle spell waits for one commit. Assignments and handovers have one more field.
+A job without services pays nothing. In one with services, a move stops a range for as long as its slowest open request, and a handler that never returns stops it until its worker is restarted.
+After a failover, requests wait 11.5 s with the defaults, and up to an hour with long timeouts. The first request after an idle spell, or after its worker has gained a range, waits for one commit. Assignments, handovers and checkpoints have one more field.
+An older build states nothing, so after its fence the new owner goes by the timeouts that it has seen itself, up to a minute.
 
 What is left cannot be fixed here. In run A a worker dies just before it sends a request. In run B it is frozen, or its packet is held up, at that same instant, for any length of time. The controller and the new owner
 see the same in both. They must go on in A, so they go on in B, where the old request then arrives last. Only the other system can refuse it.
 
-Both waits are too short for a request that stays open for over a minute. That after a fence is also too short for an old request to a service with a longer timeout than any that the new owner has asked yet, since services are not declared.
-While every commit takes longer than `failure-timeout` the lease is granted all the same, or the job would stop.
+A service with no timeout is the same case from the first instant, since there the new owner would wait for ever in A. Any timeout of over an hour is taken for none, and counts as a minute. That line is a choice, and not proved.
 
 ## Test
 In `OpenRequestsTest`: `aKeyHasOneRequestOpenThroughASplitOnItsWorker`, `aKeyHasOneRequestOpenThroughAMove`, `aNewOwnerWaitsOutTheTimeoutOfARequestThatAFencedWorkerMayHaveOpen` and
@@ -35,4 +36,7 @@ The tests fail when either wait is taken out. A move that waits for a request ca
 Moves waited for fences that had nothing to do with them, which is [X2](bug-X2-move-waits-for-an-unrelated-fence.md).
 
 With commits of 0.7, 1.4 and 2.5 s, requests went on. But while commits take nearly all of `failure-timeout`, the lease is held for only a moment after each. At 1.4 s one key made 62 requests in 90 s. A longer `failure-timeout` cures that.
-An old request with a longer timeout can be overtaken only by requests to other services, since the first one to its own service waits for that timeout.
+
+A second look found three gaps that the two runs above do not excuse. Both waits ended after a minute; the new owner knew only the timeouts that it had met itself; and while commits were slow the lease was granted all the same.
+`aMoveWaitsForARequestThatIsOpenForMinutes`, `aMoveThatAHandlerNeverLetsEndIsNamedAndEndsWhenItsWorkerIsRestarted`, `aNewOwnerWaitsOutALongTimeoutOfAServiceThatItHasNotAskedYet` and `aNewOwnerWaitsOutTheLongerLeaseOfAWorkerWhoseCommitsWereSlow` fail without their fixes.
+The second replaces a test which asked that such a move end by itself after a minute, with the request still open.

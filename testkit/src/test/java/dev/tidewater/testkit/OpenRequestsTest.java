@@ -46,6 +46,8 @@ class OpenRequestsTest {
                 return word;
             })
             .withMaxInFlight(10);
+    private final Service<String, String> patient =
+            Service.of("patient", echo.handler()).withTimeout(Duration.ofMinutes(5));
     private final List<WeakReference<byte[]>> documents = new ArrayList<>();
     private final Service<String, byte[]> fetch = Service.of("fetch", _ -> {
         byte[] document = new byte[50_000];
@@ -136,17 +138,109 @@ class OpenRequestsTest {
     }
 
     @Test
-    void aHandlerThatNeverEndsDoesNotStopAMoveForEver() {
+    void aMoveThatAHandlerNeverLetsEndIsNamedAndEndsWhenItsWorkerIsRestarted() {
         Client client = start();
         job.worker("v:1");
         nodes.await(client, status -> status.workers().size() == 2);
         send("k", DEAF);
+        send("k", "next");
+        nodes.await(() -> requests.size() == 1);
+
+        client.command(new Command.Drain("w1"), _ -> {});
+        nodes.pass(Duration.ofMinutes(2));
+
+        assertThat(requests).containsExactly(DEAF);
+        nodes.await(client, status -> status.problems().toString().contains("Restart this worker"));
+        nodes.kill("w:1");
+        nodes.await(
+                client, status -> status.workers().size() == 1 && status.plan().finished());
+        nodes.await(() -> requests.contains("next"));
+    }
+
+    @Test
+    void aMoveWaitsForARequestThatIsOpenForMinutes() {
+        function = (_, word, context) -> context.call(patient, word);
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
         nodes.await(() -> !requests.isEmpty());
 
         client.command(new Command.Drain("w1"), _ -> {});
+        nodes.pass(Duration.ofMinutes(2));
 
-        nodes.await(
-                client, status -> status.workers().size() == 1 && status.plan().finished());
+        assertThat(endings).as("open requests").hasSize(1);
+        nodes.await(client, status -> status.problems().toString().contains("a request to a service is still open"));
+        endAll();
+        assertThat(requests).containsExactly(SLOW, SLOW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "a move", "another failover"})
+    void aNewOwnerWaitsOutALongTimeoutOfAServiceThatItHasNotAskedYet(String meanwhile) {
+        function = (_, word, context) -> {
+            context.call(echo, "first");
+            context.call(patient, word);
+        };
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
+        nodes.await(() -> requests.contains(SLOW));
+
+        nodes.kill("w:1");
+        nodes.pass(Duration.ofSeconds(80));
+        job.worker("u:1");
+        nodes.pass(Duration.ofSeconds(10));
+        switch (meanwhile) {
+            case "a move" -> client.command(new Command.Drain("v1"), _ -> {});
+            case "another failover" -> nodes.kill("v:1");
+            default -> {}
+        }
+        nodes.pass(Duration.ofSeconds(80));
+
+        assertThat(requests).containsExactly("first", SLOW);
+        nodes.await(client, status -> status.problems().toString().contains("holds requests to services back"));
+        nodes.pass(patient.timeout());
+        assertThat(requests).containsExactly("first", SLOW, "first", SLOW);
+    }
+
+    @Test
+    void aServiceWithNoRealTimeoutIsAskedAgainAMinuteAfterAFailover() {
+        Service<String, String> endless = echo.withTimeout(Duration.ofDays(365));
+        function = (_, word, context) -> context.call(endless, word);
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
+        nodes.await(() -> !requests.isEmpty());
+
+        nodes.kill("w:1");
+        nodes.pass(Duration.ofSeconds(70));
+
+        assertThat(requests).containsExactly(SLOW, SLOW);
+    }
+
+    @Test
+    void aNewOwnerWaitsOutTheLongerLeaseOfAWorkerWhoseCommitsWereSlow() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        Duration commit = Duration.ofSeconds(5);
+        job.journalDelay = commit;
+        nodes.pass(Duration.ofSeconds(20));
+        send("k", SLOW);
+        nodes.pass(Duration.ofSeconds(60));
+        assertThat(requests).containsExactly(SLOW);
+        job.journalDelay = Duration.ZERO;
+        nodes.pass(commit);
+
+        // It could have been fenced just after a commit was written, and have begun a request when it heard of that.
+        nodes.kill("w:1");
+        nodes.pass(commit.plus(echo.timeout()));
+        assertThat(requests).containsExactly(SLOW);
+
+        nodes.await(() -> requests.size() == 2);
     }
 
     @Test

@@ -161,6 +161,46 @@ class WrongTimesTest {
         assertThat(job.take(COUNTS)).containsExactly(entry("ann", 2L));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aRejectedRecordThatIsOnlySecondsAheadMovesNoWatermark(Disruption disruption) {
+        JobHarness job = counting(BY_FIELD, millis -> millis != NOW + 5_000, disruption);
+
+        in(job).send("ann", NOW).send("eve", NOW + 5_000).send("ann", NOW + 1).send("ann", NOW + 1_000);
+
+        assertThat(job.takeRejects("bad")).singleElement().asString().doesNotContain("watermark");
+        assertThat(job.takeRejects("late")).isEmpty();
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 2L));
+    }
+
+    @Test
+    void aRejectedRecordMovesNoWatermarkOfAJobThatAllowsFutureTimes() {
+        JobHarness job = counting(BY_FIELD.allowingFutureTimes(), millis -> millis < NOW + DAY, Disruption.NONE);
+
+        in(job).send("eve", NOW + DAY);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThatGoodEventsCount(job);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void aRecordOfTodayWhoseOutputNoTopicCouldTakeMakesNoEventOfABackfillLate(int parts) {
+        Output<String, byte[]> out = Output.appends("out", Codecs.STRING, Codecs.BYTES);
+        JobHarness job = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .eventTime(BY_FIELD.lateTo("late"))
+                .deadLetters("bad")
+                .onFailure(OnFailure.DEAD_LETTER)
+                .writing(out)
+                .process((key, millis, context) -> IntStream.range(0, parts)
+                        .forEach(_ -> context.emit(out, key, new byte[millis < NOW ? 1 : (10 << 20) / parts]))));
+
+        in(job).send("eve", NOW).send("ann", NOW - DAY);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThat(job.takeRejects("late")).isEmpty();
+    }
+
     @Test
     void aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate() {
         ValueSpec<Long> last = new ValueSpec<>("last", Codecs.LONG);
@@ -177,7 +217,7 @@ class WrongTimesTest {
 
         in(job).send("eve", NOW - DAY).send("eve", NOW).send("ann", NOW - DAY + 1);
 
-        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThat(job.takeRejects("bad")).singleElement().asString().contains("has moved the watermark");
         int late = job.takeRejects("late").size();
         KnownBug.expectFailure("A2", "but was: 1", () -> assertThat(late).isZero());
     }

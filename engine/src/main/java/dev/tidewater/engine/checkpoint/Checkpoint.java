@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * @param skippedTimers the nonces of the latest skips of timers that this state reflects, which no owner may use again
  * @param futureRecords those that its owners have stopped before, at or beyond the offset
  * @param notes of the undeclared states that its keys may have, oldest first
+ * @param requestMillis for how long after a fence of its owner a request to a service for its keys may still be open
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -41,7 +42,8 @@ public record Checkpoint(
         @Field(8) List<ReadEnd> readEnds,
         @Field(30) List<Long> skippedTimers,
         @Field(31) List<FutureRecord> futureRecords,
-        @Field(60) List<StateNote> notes) {
+        @Field(60) List<StateNote> notes,
+        @Field(value = 114, optional = true) long requestMillis) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -54,7 +56,7 @@ public record Checkpoint(
             List<Lead> leads,
             List<Layer> layers,
             List<Span> spans) {
-        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of(), List.of(), List.of());
+        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of(), List.of(), List.of(), 0);
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -99,7 +101,11 @@ public record Checkpoint(
                         .toList())
                 .noting(predecessors.stream()
                         .flatMap(part -> part.notes.stream())
-                        .toList());
+                        .toList())
+                .withRequestMillis(predecessors.stream()
+                        .mapToLong(Checkpoint::requestMillis)
+                        .max()
+                        .orElseThrow());
     }
 
     /** The same state, with more input behind it. */
@@ -117,7 +123,8 @@ public record Checkpoint(
                 ReadEnd.from(newOffset, readEnds.stream()),
                 skippedTimers,
                 notBefore(newOffset, futureRecords.stream()),
-                notes);
+                notes,
+                requestMillis);
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
@@ -133,14 +140,26 @@ public record Checkpoint(
                 ReadEnd.from(offset, ends),
                 skippedTimers,
                 futureRecords,
-                notes);
+                notes,
+                requestMillis);
     }
 
     /** Besides those that it has. Any that its offset has passed are left out. */
     public Checkpoint stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, all, notes);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                skippedTimers,
+                all,
+                notes,
+                requestMillis);
     }
 
     /** @param nonces of skips of timers that have been used */
@@ -153,7 +172,18 @@ public record Checkpoint(
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, latest, futureRecords, notes);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                latest,
+                futureRecords,
+                notes,
+                requestMillis);
     }
 
     /** With these notes too, unless it has their layouts. */
@@ -175,7 +205,24 @@ public record Checkpoint(
                 readEnds,
                 skippedTimers,
                 futureRecords,
-                List.copyOf(all.values()));
+                List.copyOf(all.values()),
+                requestMillis);
+    }
+
+    public Checkpoint withRequestMillis(long millis) {
+        return new Checkpoint(
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                skippedTimers,
+                futureRecords,
+                notes,
+                millis);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -198,7 +245,8 @@ public record Checkpoint(
                 readEnds,
                 skippedTimers,
                 futureRecords,
-                notes);
+                notes,
+                requestMillis);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -234,7 +282,8 @@ public record Checkpoint(
         return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans)
                 .afterSkipping(skippedTimers)
                 .stoppingBefore(futureRecords.stream())
-                .noting(notes);
+                .noting(notes)
+                .withRequestMillis(requestMillis);
     }
 
     /** The next input offset for one key. */

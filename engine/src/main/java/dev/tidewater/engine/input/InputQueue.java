@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,9 @@ public final class InputQueue {
 
         /** The watermark before each, or null if the range has none. */
         final long @Nullable [] watermarks;
+
+        /** Which of them raise the watermark. */
+        final BitSet raising = new BitSet(0);
 
         final int count;
 
@@ -184,6 +188,12 @@ public final class InputQueue {
     public long watermark() {
         Share head = shares.peekFirst();
         return head == null || head.watermarks == null ? readWatermark : head.watermarks[head.taken];
+    }
+
+    /** Whether the record at the head raises the watermark, whatever becomes of it. */
+    public boolean headRaisesWatermark() {
+        Share head = shares.getFirst();
+        return head.raising.get(head.taken);
     }
 
     /** The watermark once all that is queued has been processed. */
@@ -415,6 +425,7 @@ public final class InputQueue {
         int[] indices = new int[records.count()];
         long[] watermarks = new long[indices.length];
         int count = 0;
+        BitSet raising = new BitSet(0);
         long untilOffset = records.nextOffset();
         for (int i = 0; i < indices.length; i++) {
             long offset = records.offsets()[i];
@@ -431,12 +442,15 @@ public final class InputQueue {
             }
             if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
                 watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
+                raising.set(count, after > watermarks[count]);
                 indices[count++] = i;
             }
             readWatermark = Math.max(readWatermark, after);
         }
         readWatermark = Math.max(readWatermark, from.watermarkAt(untilOffset));
-        return new Share(batch, indices, watermarks, count, untilOffset);
+        Share share = new Share(batch, indices, watermarks, count, untilOffset);
+        share.raising.or(raising);
+        return share;
     }
 
     private boolean isOwn(int hash, long offset) {

@@ -33,6 +33,7 @@ public final class BoundedLateness implements WatermarkRule {
     private final long latenessMillis;
     private final Timestamps timestamps;
     private final Timestamps acceptedTimestamps;
+    private final boolean hasDeadLetters;
     private final FutureRecords future;
 
     /** By the records alone, so without what idleness has added since the start. */
@@ -45,9 +46,17 @@ public final class BoundedLateness implements WatermarkRule {
     private long interruptedNanos;
     private long doubtfulInARow;
 
-    /** @param acceptedTimestamps gives none for a record that the function is sure to reject. Only a leap is worth its cost */
+    /**
+     * @param acceptedTimestamps gives none for a record that the function is sure to reject
+     * @param hasDeadLetters if not, a bad record blocks its range, and only a leap is worth the cost of asking the function
+     */
     public BoundedLateness(
-            EventTime<?> time, Timestamps timestamps, Timestamps acceptedTimestamps, FutureRecords future) {
+            EventTime<?> time,
+            Timestamps timestamps,
+            Timestamps acceptedTimestamps,
+            boolean hasDeadLetters,
+            FutureRecords future) {
+        this.hasDeadLetters = hasDeadLetters;
         this.time = time;
         this.latenessMillis = time.lateness().toMillis();
         this.timestamps = timestamps;
@@ -80,7 +89,7 @@ public final class BoundedLateness implements WatermarkRule {
             doubtfulInARow++;
             return NONE;
         }
-        if (isLeap(millis)) {
+        if (hasDeadLetters ? behind(millis) > watermark : isLeap(millis)) {
             millis = acceptedTimestamps.of(records, index);
         }
         if (future.holds(records.offsets()[index], millis)) {

@@ -13,7 +13,9 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.engine.commit.OutputTopic;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.protocol.Settings;
 
 /**
  * Runs a job's function on a record as far as it gets with the record alone, and keeps nothing that it does. Any range comes to
@@ -30,6 +32,7 @@ final class DryCall implements Context {
     }
 
     private final long timestampMillis;
+    private long emittedBytes;
     private boolean stopped;
 
     private DryCall(long timestampMillis) {
@@ -41,7 +44,7 @@ final class DryCall implements Context {
         DryCall call = new DryCall(timestampMillis);
         try {
             stage.function().process(key, value, call);
-            return false;
+            return call.emittedBytes > Settings.MOST_EVENT_BYTES;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return !call.stopped
@@ -54,8 +57,14 @@ final class DryCall implements Context {
     @Override
     public <K, V> void emit(Output<K, V> output, K key, V value) {
         // A codec may refuse either.
-        var _ = output.keyCodec().encode(key);
-        var _ = output.valueCodec().encode(value);
+        long bytes = (long) output.keyCodec().encode(key).length
+                + output.valueCodec().encode(value).length
+                + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
+        emittedBytes += bytes;
+        // No topic's setting lets these pass.
+        if (bytes > OutputTopic.MAX_RECORD_BYTES || emittedBytes > 4L * Settings.MOST_EVENT_BYTES) {
+            throw new BadRecordException("its output is too large");
+        }
     }
 
     @Override

@@ -37,8 +37,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
     public long ofEvent(Records records, int index) {
         int length = records.valueLengths()[index];
         long recordMillis = records.timestamps()[index];
-        if (length < 0 && records.keyLengths()[index] < 0 && time.timestamp() == null && time.allowsFutureTimes()) {
-            // Where any Kafka timestamp is believed, an empty record is a tick of the clock. The warm-up has no other.
+        if (isTick(records, index)) {
             return recordMillis;
         }
         if ((length < 0 && !stage.takesTombstones()) || !isInPlace(records, index)) {
@@ -65,7 +64,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
     @SuppressWarnings("NullAway") // As in a real call, only a stage that takes them is given no key or no value.
     public long ofAccepted(Records records, int index) {
         long millis = of(records, index);
-        if (millis == WatermarkRule.NONE) {
+        if (millis == WatermarkRule.NONE || isTick(records, index)) {
             return millis;
         }
         int keyLength = records.keyLengths()[index];
@@ -82,6 +81,14 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
             JobFailure.passOnIfFatal(e);
             return WatermarkRule.NONE;
         }
+    }
+
+    /** Where any Kafka timestamp is believed, an empty record is a tick of the clock. The warm-up has no other. */
+    private boolean isTick(Records records, int index) {
+        return records.valueLengths()[index] < 0
+                && records.keyLengths()[index] < 0
+                && time.timestamp() == null
+                && time.allowsFutureTimes();
     }
 
     private boolean isInPlace(Records records, int index) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import java.time.Duration;
@@ -11,14 +12,28 @@ import java.util.stream.Stream;
 
 /** Which of a term's keys a fenced worker may still have a request open for. Only lengths of time pass between nodes, never clocks. */
 public final class RecentFences {
-    /** A service may have no real timeout, and the job must go on all the same. */
-    static final long LONGEST_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
+    /** The most that counts of a timeout which the fenced worker has not stated, as an older build does not. */
+    static final long USUAL_WAIT_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /**
+     * @param nanos a time at which it had been written
+     * @param boundNanos for how long after it the fenced worker has said that a request may be open
+     */
+    public record Fence(long nanos, long boundNanos) {
+        public static Fence of(long nanos, Checkpoint closing) {
+            return new Fence(nanos, TimeUnit.MILLISECONDS.toNanos(closing.requestMillis()));
+        }
+
+        private Fence and(Fence other) {
+            return new Fence(Math.max(nanos, other.nanos), Math.max(boundNanos, other.boundNanos));
+        }
+    }
 
     private final Loop loop;
     private final long leaseNanos;
 
-    /** For each range that began soon after a fence, a time at which that fence had been written. */
-    private final Map<Range, Long> begun = new HashMap<>();
+    /** For each range that began soon after one. */
+    private final Map<Range, Fence> begun = new HashMap<>();
 
     private Optional<Long> lastNanos = Optional.empty();
     private long timeoutNanos;
@@ -44,26 +59,35 @@ public final class RecentFences {
 
     /** How long ago, at least, an owner of some of these keys was fenced, if that can still matter. */
     public Optional<Long> sinceMillis(Range range) {
-        return latest(begun.entrySet().stream()
-                        .filter(entry -> entry.getKey().overlaps(range))
-                        .map(entry -> Optional.of(entry.getValue())))
+        return latest(of(range).map(fence -> Optional.of(fence.nanos())))
                 .map(nanos -> TimeUnit.NANOSECONDS.toMillis(loop.nanos() - nanos));
     }
 
-    /** @param fencedNanos for each predecessor, the last fence of an owner of its keys */
-    public void onBegun(Range range, Stream<Optional<Long>> fencedNanos) {
-        latest(fencedNanos).ifPresent(nanos -> begun.merge(range, nanos, Math::max));
+    /** The longest bound that fenced owners of some of these keys have stated, and that has yet to pass. */
+    public long boundMillis(Range range) {
+        return TimeUnit.NANOSECONDS.toMillis(of(range)
+                .filter(fence -> loop.nanos() - fence.nanos() < fence.boundNanos())
+                .mapToLong(Fence::boundNanos)
+                .max()
+                .orElse(0));
+    }
+
+    /** @param fences for each predecessor, the last of an owner of its keys */
+    public void onBegun(Range range, Stream<Fence> fences) {
         forgetOld();
+        fences.filter(fence -> !isOld(fence)).forEach(fence -> begun.merge(range, fence, Fence::and));
     }
 
     /** How long a request must still wait. The old one may have gone to another service, so the longest timeout so far counts. */
     long waitNanos(ServiceRequests.Key key, Duration timeout) {
-        timeoutNanos = Math.max(timeoutNanos, Math.min(timeout.toNanos(), LONGEST_TIMEOUT_NANOS));
+        timeoutNanos = Math.max(timeoutNanos, Math.min(timeout.toNanos(), USUAL_WAIT_NANOS));
         forgetOld();
         long wait = 0;
-        for (Map.Entry<Range, Long> range : begun.entrySet()) {
+        for (Map.Entry<Range, Fence> range : begun.entrySet()) {
             if (key.isIn(range.getKey())) {
-                wait = Math.max(wait, range.getValue() + leaseNanos + timeoutNanos - loop.nanos());
+                Fence fence = range.getValue();
+                wait = Math.max(
+                        wait, fence.nanos() + Math.max(fence.boundNanos(), leaseNanos + timeoutNanos) - loop.nanos());
             }
         }
         return wait;
@@ -73,7 +97,17 @@ public final class RecentFences {
         return times.flatMap(Optional::stream).max(Long::compare);
     }
 
+    private Stream<Fence> of(Range range) {
+        return begun.entrySet().stream()
+                .filter(entry -> entry.getKey().overlaps(range))
+                .map(Map.Entry::getValue);
+    }
+
     private void forgetOld() {
-        begun.values().removeIf(nanos -> loop.nanos() - nanos > leaseNanos + LONGEST_TIMEOUT_NANOS);
+        begun.values().removeIf(this::isOld);
+    }
+
+    private boolean isOld(Fence fence) {
+        return loop.nanos() - fence.nanos() > Math.max(fence.boundNanos(), leaseNanos + USUAL_WAIT_NANOS);
     }
 }

@@ -39,7 +39,7 @@ public final class ServiceRequests {
         int inFlight;
     }
 
-    private record Release(Range range, Runnable then) {}
+    private record Release(Range range, long sinceNanos, Runnable then) {}
 
     private record Overdue(String service, long sinceNanos) {}
 
@@ -59,6 +59,9 @@ public final class ServiceRequests {
     private final Map<Object, Overdue> overdue = new LinkedHashMap<>();
 
     private long ranks;
+
+    /** When the last wait for a fence that was unusually long ends. */
+    private long longWaitUntilNanos = Long.MIN_VALUE;
 
     public ServiceRequests(Tasks tasks, Loop loop, Duration callTimeout, RequestLease lease) {
         this.lease = lease;
@@ -85,22 +88,43 @@ public final class ServiceRequests {
         return fences;
     }
 
-    /**
-     * Runs an action, perhaps at once, when no key of a range has a request open. The range must make no more.
-     * A handler that hangs must not stop a rescale for ever, so it runs after a minute in any case.
-     */
+    public RequestLease lease() {
+        return lease;
+    }
+
+    /** Runs an action, perhaps at once, when no key of a range has a request open. The range must make no more. */
     public void whenNoneIsOpen(Range range, Runnable then) {
         if (!hasOpen(range)) {
             then.run();
             return;
         }
-        Release release = new Release(range, then);
-        releases.add(release);
-        loop.schedule(RecentFences.LONGEST_TIMEOUT_NANOS, () -> letGo(release));
+        releases.add(new Release(range, loop.nanos(), then));
     }
 
-    /** Says so if a handler hangs. */
+    /** Says so if a handler hangs, or if a range waits long for requests that may be open. */
     public Optional<String> problem() {
+        return hungHandler().or(this::longRelease).or(this::longWaitForAFence);
+    }
+
+    private Optional<String> longRelease() {
+        return releases.stream()
+                .findFirst()
+                .filter(oldest -> loop.nanos() - oldest.sinceNanos() > RecentFences.USUAL_WAIT_NANOS)
+                .map(oldest -> "has waited for over a minute to hand over " + oldest.range()
+                        + ", since a request to a service is still open. To go on without it, restart this worker");
+    }
+
+    private Optional<String> longWaitForAFence() {
+        if (loop.nanos() >= longWaitUntilNanos) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "holds requests to services back for another "
+                        + Duration.ofNanos(longWaitUntilNanos - loop.nanos()).toSeconds()
+                        + " s, until those of a worker that was fenced have timed out. Shorter timeouts make this wait shorter");
+    }
+
+    private Optional<String> hungHandler() {
         return overdue.values().stream()
                 .findFirst()
                 .filter(oldest -> loop.nanos() - oldest.sinceNanos() > callTimeout.toNanos())
@@ -135,11 +159,14 @@ public final class ServiceRequests {
             return false;
         }
         long waitNanos = fences.waitNanos(key, request.asks().service().timeout());
+        if (waitNanos > RecentFences.USUAL_WAIT_NANOS + lease.nanos()) {
+            longWaitUntilNanos = Math.max(longWaitUntilNanos, loop.nanos() + waitNanos);
+        }
         if (waitNanos > 0) {
             loop.schedule(waitNanos, () -> enqueue(request));
             return true;
         }
-        if (!lease.isHeld()) {
+        if (!lease.allows(request.asks().service().timeout())) {
             lease.whenRenewed(() -> enqueue(request));
             return true;
         }

@@ -148,6 +148,7 @@ public final class Stages {
                 time,
                 guard.apply(times),
                 guard.apply(times::ofAccepted),
+                stage.deadLetterTopic() != null,
                 new FutureRecords(time, clock, commits, skip));
     }
 }

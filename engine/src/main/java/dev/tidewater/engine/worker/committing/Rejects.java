@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class Rejects {
     public static final String OVERSIZED = "it is larger than " + (Log.MAX_RECORD_BYTES >> 20) + " MiB";
 
+    /** Ends the reason of a record that only its key's owner could tell to be bad. */
+    public static final String RAISED_WATERMARK =
+            " (its time has moved the watermark all the same, which may have made later events late)";
+
     private final Stage<?, ?> stage;
     private final Partition partition;
     private final CommitDraft draft;

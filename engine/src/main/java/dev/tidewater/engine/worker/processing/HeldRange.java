@@ -57,6 +57,10 @@ public final class HeldRange implements Participant {
     private @Nullable Processor processor;
     private boolean reportedLanded;
     private boolean requestsHaveEnded;
+    private boolean leavesRequestsOpen;
+
+    /** What its checkpoint says of open requests, once it is released. */
+    private long closingRequestMillis;
 
     public HeldRange(Workshop workshop, Grant grant) {
         this.workshop = workshop;
@@ -99,8 +103,11 @@ public final class HeldRange implements Participant {
             if (grant.sources().stream().anyMatch(source -> !handovers.containsKey(source.epoch()))) {
                 witness(Rare.CLOSING_CAME_BY_CONTROLLER);
             }
-            noteFences(handovers);
-            begin(workshop.inputs().layout().startOf(grant.epoch(), grant.range(), closings));
+            noteFences(closings, handovers);
+            begin(workshop.inputs()
+                    .layout()
+                    .startOf(grant.epoch(), grant.range(), closings)
+                    .withRequestMillis(0));
         }
     }
 
@@ -154,19 +161,22 @@ public final class HeldRange implements Participant {
         boolean releases = phase == Phase.RELEASING && requestsHaveEnded;
         if (releases) {
             phase = Phase.RELEASED;
+            closingRequestMillis = leavesRequestsOpen
+                    ? requestMillis()
+                    : workshop.services().fences().boundMillis(range());
         }
         return releases;
     }
 
     @Override
     public Optional<Checkpoint> restate() {
-        return processor == null || grant.closed() ? Optional.empty() : Optional.of(processor.checkpoint());
+        return processor == null || grant.closed() ? Optional.empty() : Optional.of(checkpoint());
     }
 
     @Override
     public void close() {
         phase = Phase.CLOSED;
-        Checkpoint closing = processor().checkpoint();
+        Checkpoint closing = checkpoint();
         log.released(grant, closing);
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
@@ -234,13 +244,25 @@ public final class HeldRange implements Participant {
     }
 
     /** An owner that hands its keys over has waited for its requests. Any other may have been fenced. */
-    private void noteFences(Map<Epoch, Handed> handovers) {
+    private void noteFences(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
         RecentFences fences = workshop.services().fences();
-        fences.onBegun(
-                grant.range(),
-                grant.predecessors().stream()
-                        .map(predecessor -> handovers.get(predecessor.epoch()))
-                        .map(handed -> handed == null ? fences.lastNanos() : handed.fencedNanos()));
+        fences.onBegun(grant.range(), closings.stream().flatMap(closing -> {
+            Handed handed = handovers.get(closing.epoch());
+            Optional<Long> fencedNanos = handed == null ? fences.lastNanos() : handed.fencedNanos();
+            return fencedNanos.map(nanos -> RecentFences.Fence.of(nanos, closing)).stream();
+        }));
+        workshop.services().lease().onBegun();
+    }
+
+    private Checkpoint checkpoint() {
+        boolean isReleased = phase == Phase.RELEASED || phase == Phase.CLOSED;
+        return processor().checkpoint().withRequestMillis(isReleased ? closingRequestMillis : requestMillis());
+    }
+
+    private long requestMillis() {
+        return Math.max(
+                workshop.services().lease().boundMillis(),
+                workshop.services().fences().boundMillis(range()));
     }
 
     private void begin(Checkpoint start) {
@@ -290,7 +312,8 @@ public final class HeldRange implements Participant {
             processor().stop();
             processor().state().freeze();
             workshop.inputs().close(input);
-            if (staysHere()) {
+            leavesRequestsOpen = staysHere();
+            if (leavesRequestsOpen) {
                 onRequestsEnded();
             } else {
                 workshop.services().whenNoneIsOpen(grant.range(), this::onRequestsEnded);

@@ -349,7 +349,8 @@ public final class Processor {
             case Outcome.Done _ -> accept(key);
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
-            case Outcome.Rejected(String reason) -> reject(records, index, reason);
+            case Outcome.Rejected(String reason) ->
+                reject(records, index, input.headRaisesWatermark() ? reason + Rejects.RAISED_WATERMARK : reason);
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
