@@ -1,16 +1,22 @@
 # E5. A view that is too large times out before it is refused
 
-**Open.** Rank 3, broken promise. On a busy worker, a read of a key whose view is over the limit can get 503 every time, and never the 400 that says to read it by name. If a large key's view keeps timing out, read its state by name, a page at a time.
+**Fixed.** Rank 3, broken promise.
 
 ## How it showed
 The trial `large-reads` of [the check of the promises](promise-checks.md) asks for a view of 40 MB. With seeds 9302 and 9312 on `504c9d45`, all seven such reads got 503, and those whose text was kept said "did not answer in time" or "too many reads are waiting".
 No node crashed and no answer was wrong. The cache was 4 MiB and the cores were crowded; in the second run even views of 6 MB timed out.
 
 ## Cause
-A view is found too large only once all of it has been loaded, and `Reads` gives up after 5 s. The cache is smaller than the view, so the next read gets no further. The simulator shows that; the trial's own runs were not traced.
+A view is found too large only once all of it has been loaded, and `Reads` gave up after 5 s. The cache is smaller than the view, so the next read got no further. The simulator shows that; the trial's own runs were not traced.
 
 ## Fix
-Nothing has been tried yet. Let a read that has run out of time load on, and remember for a while which keys were refused, so that the next try gets its 400 at once.
+A view whose reader has run out of time loads on, for two minutes at most, and a refusal is kept for two minutes (`LargeViews`). The next read of that key is tried afresh, so a view that has shrunk is answered.
+If it cannot finish in half a second, or finds no room, it gets the kept refusal, and loads on to renew or remove that.
+
+A worker has at most four such loads, one for each key, within the limits on loads and pinned pages that all reads share. It keeps 64 refusals.
+The reads that come before the first load has ended still get 503, since nobody knows the view's size until then. So does a view that takes over two minutes to load.
+A view that has shrunk, and is still slow to load, is refused until one load of it has ended. Reads by name are not affected.
 
 ## Test
-`LargeViewTest.aBusyWorkerSaysThatItIsTooLarge`, in which each task waits 200 ms, is expected to fail. Its neighbour shows that an idle worker gives the right refusal.
+`LargeViewTest.aBusyWorkerSaysThatItIsTooLarge` and `soDoesOneThatIsAskedEverySecond`, in which each task waits 200 ms, fail without the fix. `aViewThatHasShrunkIsAnsweredAtOnce` checks that a kept refusal hides no answer.
+The trial was not run again.

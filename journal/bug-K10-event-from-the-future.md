@@ -25,7 +25,7 @@ Both must match, so another record that takes the offset after a reset is not he
 **In a backlog, only the broker could have told.** It alone sees when a record arrives. So an input with event time that Tidewater creates gets `message.timestamp.after.max.ms=120000`, and a new job refuses to start
 on one that has neither such a limit nor `LogAppendTime` (`StampLimits`). The sender of such a record then gets an error, and nothing was acknowledged. That costs a new job on an existing topic one change of its settings.
 A job that exists, or that starts from a savepoint, goes on, and `status` reports a problem until the topic has the limit. The leader looks every ten seconds, so it also sees a topic that is changed or created again.
-The job does not set the limit itself, since that would make other people's senders fail. One that may not read the topic's settings goes on with no warning.
+The job does not set the limit itself, since that would make other people's senders fail. One that may not read the topic's settings goes on, and `status` reports that as a problem.
 
 A clock before the year 2000 is taken for a test's, and judges nothing. The test kit's starts at 0.
 
@@ -49,6 +49,7 @@ Checkpoints now keep it. `aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnly
 `theWaitBeforeARecordFromTheFutureGoesOnInAJobFromASavepoint` fail without that.
 
 A job that was running heard nothing when its input lost the limit, and a restored one had only a line in a log. The end of `ChangingInputIT.aNewJobsInputTakesNoRecordThatIsStampedInTheFuture` now checks `status`.
+A job that might not read its input's settings said nothing at all. `ShortExpiryIT.anInputWhoseSettingsTheJobMayNotReadMayTakeRecordsFromTheFuture` fails without the fix.
 A job that was recovered with `--recover-job` had an empty control log, so by reading it passed for a new one and was refused. It now counts as a job with a past; no test has that case.
 The metering job and the starter have no event time, and the shop job and NEXMark allow future times, so the refusal meets none of them.
 
@@ -64,5 +65,10 @@ Take two runs of a job that allows two seconds of lateness. In both, no worker r
 With `CreateTime`, a record does not say when it arrived. At 12:05 the two logs are the same byte for byte, and so are the clocks, so any rule does the same in both. To count offset 1 breaks the bound on lateness
 in the second run. To wait for an operator stops a sound job at every such late event, and needs a look at records that may not have been written yet. Only a witness of the arrival can tell them apart, and the broker is one.
 A rule that believes a leap only once later records have confirmed it would follow from the log alone. But it would keep every window of a sparse topic open for one more record, and a wrong clock that sends two records would pass it.
+
+To refuse or stop a job whose input lacks the limit would not help. The topic takes such records all the same, and a job that does not run makes a backlog of them, where one that runs would have held them.
+
+What is proved is that no reader can tell, if no range read the record while it was still ahead and lived to commit that. One case lies outside it: one range of a partition holds the record, and another is so far behind that it first reads it when its time is near.
+The first is a witness, and `status` names the record, but the second is not told, and believes it unless the operator has skipped it by then.
 
 `anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. `aRecordFromTheFutureMakesNoEventLateInABacklog` is the first, and is expected to fail.

@@ -1,6 +1,6 @@
 # K22. Five defects that a new user meets
 
-**Open.** Rank 3, broken promise. A refused upgrade leaves its new topics behind, `up --bootstrap` creates a misspelt input, and a dead letter loses its record's headers. Check the topics after `up` and a refused upgrade, and fetch headers from the input at the dead letter's offset.
+**Open.** Rank 3, broken promise. A refused upgrade leaves its new topics behind, and `up --bootstrap` creates a misspelt input. Check the topics after `up` and a refused upgrade.
 
 ## How it showed
 Each was seen on real processes.
@@ -22,8 +22,12 @@ Each was seen on real processes.
 Item 3 is fixed: a read of a job with no view gets a 400 that points to `--state`. Item 5 would be a new feature, and is among the README's limits.
 
 The others have not been tried. A new worker needs its topics before it can ask to be vetted, so item 1 means either joining first or deleting topics again, and deleting on somebody else's Kafka is worse than the bug.
-Item 2 needs a way to ask for an input to be created, since the benchmarks and many tests rely on that. Item 4 means carrying headers in `Records`, and binary header values in the journal.
+Item 2 needs a way to ask for an input to be created, since the benchmarks and many tests rely on that.
+
+Item 4 is fixed. `Records` carries each record's headers as Kafka holds them, and a dead letter or late event has them byte for byte, before its own. One with a name that the engine uses gets the prefix `original-`.
+If they do not fit the topic, or are over 10,000, or the record is over 20 MiB, they are left out and the letter has `headers-dropped=true`. Headers now take room in a worker's input budget. No format has changed.
 
 ## Test
-`LocalClusterBugsIT.aJobWithNoViewDoesNotTellAReaderToTryAgain` was an expected failure before its fix. Three tests of that class still are: `aRefusedUpgradeCreatesNoTopic`, `upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka`
-and `aDeadLetterKeepsItsRecordsHeaders`.
+`LocalClusterBugsIT.aJobWithNoViewDoesNotTellAReaderToTryAgain` was an expected failure before its fix. Two tests of that class still are: `aRefusedUpgradeCreatesNoTopic` and `upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka`.
+
+`aDeadLetterKeepsItsRecordsHeaders` was one too, and `DeadLetterTest` has the limits.

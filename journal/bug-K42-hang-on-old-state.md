@@ -1,18 +1,25 @@
 # K42. A call that hangs only on old state blocks a sound record
 
-**Open.** Rank 3, outage. A call that runs ahead of its turn, and hangs on state that it would never see in log order, blocks its sound record, and any hang stops its worker's other ranges for `call-timeout`. Write functions that end on any state, and run `retry-record` for such a block.
+**Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found by reading, and a test now shows it. While an `open` waits, its `close` runs ahead, finds nothing open and hangs. After the restart the `close` is blocked, although it would succeed in its turn.
+It was found by reading, and a test showed it. While an `open` waited, its `close` ran ahead, found nothing open and hung. After the restart the `close` was blocked, although it would have succeeded in its turn.
 
 ## Cause
-A hung call is logged with nothing to say that it might have been stale. A worker has one thread for all its ranges, and cannot tell a hang from a slow call before the timeout.
+A call was run ahead on whatever state its key had, to load the pages that it would read. A job need not end on a state that its event can never meet.
 
 ## Fix
-One fix was built, passed the test below, and was taken out again. The log marked a call that hung while it could still be stale, and forbade only running it ahead. A record that always hangs then cost two restarts,
-where one is promised and `HangChecker` allows one. The two cannot be told apart without running the call again. The mark is still used for [calls that end the process](bug-K16-record-that-exhausts-the-heap.md), and `CallWatch` could set it too.
+A call is shown no state until nothing else can run on its key before its turn, which is the rule that requests to services already had. Until then it only *peeks*: it is run once, as far as its first read of stored state.
+If that misses, the page is loaded, and the call is not resumed. So whatever makes a call hang or end its process ahead of its turn would do so in its turn too, and a hang still costs one restart.
 
-The direction that keeps both promises is never to run a call that could become stale. That gives up the prefetching which such calls do.
+It costs some prefetching. A key's first pending event runs ahead in full, as before. Its later events, and timers that are not yet sure to be next, load only what their first read needs. A busy key whose events read a value and then
+scattered entries of a cold map therefore fetches those one event after another. A meter's events read neighbouring slots, which one miss brings together.
+
+Two things are as they were, by design. A call that really hangs stops its worker's other ranges for `call-timeout`, since a worker has one thread for its job's code and cannot tell a hang from a slow call any sooner.
+And a timer that an earlier call then cancels may have been started, up to its first read.
+
+An earlier fix was taken out again. It marked a call that hung while it could still be stale, and forbade only running it ahead. A record that always hangs then cost two restarts, where PR58 promises one.
 
 ## Test
-`DeadlyCallsTest.aCallThatHungOnlyOnOldStateDoesNotBlockItsRecord` is expected to fail.
+In `DeadlyCallsTest`: `aCallThatHungOnlyOnOldStateDoesNotBlockItsRecord`, `aCallThatWasFatalOnlyOnOldStateDoesNotBlockItsRecord` and `norDoesOneThatWouldHangOnAnOldMap`, which fail without the fix.
+`aCallThatAlwaysHangsCostsOneRestartThoughItWasStartedAhead` holds the other promise, and `HangChecker` is unchanged.

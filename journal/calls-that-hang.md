@@ -54,4 +54,4 @@ Seven planted bugs show that `HangChecker` notices the loss of each safeguard. O
 
 ## What is left
 A worker's other ranges stand still until the timeout. A hang in a view, or in an encoding that was put off until the commit, restarts the worker and blocks nothing.
-A call that hangs only because it was run ahead on older state blocks its record all the same. A record that kills its process still needs `skip-record --force`.
+A call that hung only because it was run ahead on older state blocked its record all the same, which was [K42](bug-K42-hang-on-old-state.md). A record that kills its process still needs `skip-record --force`.

@@ -66,7 +66,7 @@ If the whole range waited for each miss, it would do one round trip at a time. S
 The last is how a processor runs instructions, and it left commits, moves and the models alone. Its price is that one slow call delays the
 *results* of its whole range, though not the work.
 
-A request to another system cannot be taken back, so a call makes one only when it can no longer become stale. Timers needed more thought than
+A request to another system cannot be taken back, so a call makes one only when it can no longer become stale. Since [K42](bug-K42-hang-on-old-state.md) the same goes for reading state. Timers needed more thought than
 events: which timer is due depends on clocks that move while a call is parked. The range therefore holds its clocks still wherever moving them
 would put a timer before a call under way. The simulator found the case that we missed ([checking-calls.md](checking-calls.md)).
 

@@ -172,15 +172,17 @@ class LocalClusterBugsIT {
     void aDeadLetterKeepsItsRecordsHeaders() throws Exception {
         ProducerRecord<String, String> bad = new ProducerRecord<>("lines", "key", "bad");
         bad.headers().add("trace-id", "abc".getBytes(UTF_8));
+        bad.headers().add("binary", new byte[] {(byte) 0xff, 0, (byte) 0x80}).add("nothing", null);
         send(List.of(bad));
-        List<String> headers = Stream.of(
-                        read("rejects", "key", 1).getFirst().headers().toArray())
-                .map(Header::key)
-                .toList();
+        var letter = read("rejects", "key", 1).getFirst();
+        List<String> headers =
+                Stream.of(letter.headers().toArray()).map(Header::key).toList();
         assertThat(headers).contains("offset");
 
-        KnownBug.expectFailure(
-                "K22", "could not find", () -> assertThat(headers).contains("trace-id"));
+        assertThat(headers).contains("trace-id");
+        assertThat(letter.headers().lastHeader("binary").value()).containsExactly(0xff, 0, 0x80);
+        assertThat(letter.headers().lastHeader("nothing").value()).isNull();
+        assertThat(letter.value()).isEqualTo("bad");
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** {@link Records} in the making. Keys and values are copied, so that they never keep a whole response in memory. */
+/** {@link Records} in the making. Keys, values and headers are copied, so that they never keep a whole response in memory. */
 final class Columns {
     private static final int FIRST_RECORDS = 16;
 
@@ -21,6 +21,10 @@ final class Columns {
     private int[] keyLengths = new int[0];
     private int[] valueStarts = new int[0];
     private int[] valueLengths = new int[0];
+
+    /** Most topics have no headers, so this is made only for the first record that has. */
+    private int[] headerLengths = new int[0];
+
     private int count;
     private int size;
 
@@ -56,12 +60,20 @@ final class Columns {
         valueStarts[count] = size + Math.max(0, keyLengths[count]);
         valueLengths[count] = Math.min(valueBytes, most);
         record.read(data, valueStarts[count], valueLengths[count]);
+        // One byte says that there are none.
+        int headerBytes = cut || record.bytesLeft() <= 1 ? 0 : record.bytesLeft();
+        int valueEnd = valueStarts[count] + Math.max(0, valueLengths[count]);
+        if (headerBytes > 0) {
+            record.read(data, valueEnd, headerBytes);
+            headerLengths = count < headerLengths.length ? headerLengths : Arrays.copyOf(headerLengths, offsets.length);
+            headerLengths[count] = headerBytes;
+        }
         offsets[count] = record.offset();
         timestamps[count] = record.timestamp();
         if (cut) {
             oversized.add(new Records.Oversized(count, keyBytes, valueBytes));
         }
-        size = valueStarts[count] + Math.max(0, valueLengths[count]);
+        size = valueEnd + headerBytes;
         count++;
     }
 
@@ -81,7 +93,9 @@ final class Columns {
                 endOffset,
                 leaderEpoch,
                 List.copyOf(oversized),
-                nextRecordBytes);
+                nextRecordBytes,
+                List.of(),
+                headerLengths.length > count ? Arrays.copyOf(headerLengths, count) : headerLengths);
     }
 
     private static boolean isOversized(BatchReader record) {

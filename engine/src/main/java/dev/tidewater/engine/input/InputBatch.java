@@ -26,7 +26,7 @@ public record InputBatch(
         for (int i = 0; i < hashes.length; i++) {
             int keyLength = records.keyLengths()[i];
             hashes[i] = keyLength >= 0 ? Keys.hash(records.data(), records.keyStarts()[i], keyLength) : 0;
-            bytes += Records.BYTES_PER_RECORD + keyLength + records.valueLengths()[i];
+            bytes += Records.BYTES_PER_RECORD + keyLength + records.valueLengths()[i] + records.headerLength(i);
         }
         return new InputBatch(serial, askedMillis, loop.nanos(), loop.jobNanos(), fromOffset, records, hashes, bytes);
     }

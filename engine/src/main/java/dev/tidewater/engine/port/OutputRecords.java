@@ -2,10 +2,12 @@ package dev.tidewater.engine.port;
 
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,32 @@ public final class OutputRecords {
     /** One record, decoded. */
     public record Entry(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {}
 
-    /** A header with a text value. */
-    public record Header(String name, String value) {}
+    /** One header of a record. Its bytes must not be changed. */
+    public record Header(String name, byte @Nullable [] bytes) {
+        public Header(String name, String value) {
+            this(name, value.getBytes(StandardCharsets.UTF_8));
+        }
+
+        /** As text. */
+        public String value() {
+            return bytes == null ? "" : new String(bytes, StandardCharsets.UTF_8);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Header header && name.equals(header.name) && Arrays.equals(bytes, header.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * name.hashCode() + Arrays.hashCode(bytes);
+        }
+
+        @Override
+        public String toString() {
+            return "Header[name=" + name + ", value=" + value() + "]";
+        }
+    }
 
     private OutputRecords() {}
 
@@ -37,7 +63,7 @@ public final class OutputRecords {
         body.writeVarLong(2L * entry.headers().size());
         for (Header header : entry.headers()) {
             writeField(body, header.name().getBytes(StandardCharsets.UTF_8));
-            writeField(body, header.value().getBytes(StandardCharsets.UTF_8));
+            writeField(body, header.bytes());
         }
         out.writeSized(body.toArray());
     }
@@ -56,6 +82,12 @@ public final class OutputRecords {
         return true;
     }
 
+    /** What a header adds to a record. */
+    public static int sizeOf(Header header) {
+        byte[] value = header.bytes();
+        return fieldSize(header.name().getBytes(StandardCharsets.UTF_8)) + (value == null ? 1 : fieldSize(value));
+    }
+
     public static void skip(ByteReader in) {
         in.skip(in.readVarInt());
     }
@@ -64,11 +96,31 @@ public final class OutputRecords {
         ByteReader body = new ByteReader(in.readSized());
         byte[] key = readField(body);
         byte[] value = readField(body);
-        List<Header> headers = new ArrayList<>();
-        for (int left = body.readVarInt() / 2; left > 0; left--) {
-            headers.add(new Header(readText(body), readText(body)));
+        return new Entry(key, value, readHeaders(body, body.readVarInt() / 2));
+    }
+
+    /** Those of an input record, unless they are more than so many, or malformed. */
+    public static Optional<List<Header>> headersOf(Records records, int index, int most) {
+        int length = records.headerLength(index);
+        if (length == 0) {
+            return Optional.of(List.of());
         }
-        return new Entry(key, value, headers);
+        int start = records.headerStart(index);
+        ByteReader in = new ByteReader(Arrays.copyOfRange(records.data(), start, start + length));
+        try {
+            int count = in.readVarInt() / 2;
+            return count > most ? Optional.empty() : Optional.of(readHeaders(in, count));
+        } catch (MalformedException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static List<Header> readHeaders(ByteReader in, int count) {
+        List<Header> headers = new ArrayList<>();
+        for (int left = count; left > 0; left--) {
+            headers.add(new Header(readText(in), readField(in)));
+        }
+        return headers;
     }
 
     private static int fieldSize(byte[] field) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param oversized those of the records that are not whole
  * @param nextRecordBytes if the read stopped at a record that did not fit, a limit that it would fit; otherwise 0
  * @param flaws in order, among the offsets that the read has passed. Only {@link Log#readOn} need list them
+ * @param headerLengths of each record's headers, which follow its value just as Kafka holds them. It may be empty if none has any
  */
 public record Records(
         int count,
@@ -29,10 +30,11 @@ public record Records(
         int leaderEpoch,
         List<Oversized> oversized,
         int nextRecordBytes,
-        List<Flaw> flaws) {
+        List<Flaw> flaws,
+        int[] headerLengths) {
     public static final int NO_EPOCH = -1;
 
-    /** The memory that a record takes in a reader's queue, apart from its key and value. */
+    /** The memory that a record takes in a reader's queue, apart from its key, value and headers. */
     public static final int BYTES_PER_RECORD = 48;
 
     /** A record of over {@link Log#MAX_RECORD_BYTES}, with its true lengths. The columns have only the starts of its key and value. */
@@ -56,7 +58,7 @@ public record Records(
         }
     }
 
-    /** With no flaws. */
+    /** With no flaws and no headers. */
     public Records(
             int count,
             byte[] data,
@@ -85,7 +87,8 @@ public record Records(
                 leaderEpoch,
                 oversized,
                 nextRecordBytes,
-                List.of());
+                List.of(),
+                new int[0]);
     }
 
     /** Whole records, and nothing known of the next. */
@@ -156,6 +159,15 @@ public record Records(
         return null;
     }
 
+    /** It is 0 for a record that has no headers, or is oversized. */
+    public int headerLength(int index) {
+        return index < headerLengths.length ? headerLengths[index] : 0;
+    }
+
+    public int headerStart(int index) {
+        return valueStarts[index] + Math.max(0, valueLengths[index]);
+    }
+
     public Records withFlaws(List<Flaw> others) {
         return with(count, nextOffset, nextRecordBytes, others);
     }
@@ -181,6 +193,7 @@ public record Records(
                 leaderEpoch,
                 oversized,
                 nextBytes,
-                others);
+                others,
+                headerLengths);
     }
 }

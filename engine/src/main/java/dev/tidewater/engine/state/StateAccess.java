@@ -54,6 +54,11 @@ public final class StateAccess implements KeyState {
     public interface Misses {
         /** Returns once the load has ended, or throws if the call is to be abandoned. */
         LoadedPages await(PageQuery query);
+
+        /** Throws, since a call that only {@linkplain StateAccess#peek peeks} has come to a read that memory could answer. */
+        default void stopPeeking() {
+            throw new IllegalStateException("this call cannot peek");
+        }
     }
 
     /** What all the calls of one stage share. */
@@ -80,6 +85,7 @@ public final class StateAccess implements KeyState {
     private long copiedBytes;
     private long walkedBytes;
     private boolean keyIsHot;
+    private boolean peeks;
 
     public StateAccess(Shared shared, Misses misses) {
         this(shared, misses, () -> {}, _ -> {});
@@ -113,10 +119,16 @@ public final class StateAccess implements KeyState {
         writes.clear();
     }
 
+    /** While this is set, the first read of stored state may miss, but is never answered. Such a call must not be resumed. */
+    public void peek(boolean onlyPeeks) {
+        peeks = onlyPeeks;
+    }
+
     /** Keeps nothing of the last call alive. */
     public void clear() {
         key = NO_KEY;
         pins = null;
+        peeks = false;
         writes.clear();
     }
 
@@ -181,6 +193,7 @@ public final class StateAccess implements KeyState {
             return null;
         }
         if (key.held != null && key.held.isOf(name)) {
+            stopIfPeeking();
             return key.held.read(codec);
         }
         CachedPage known = key.pageOfValue(name);
@@ -371,11 +384,19 @@ public final class StateAccess implements KeyState {
         }
     }
 
+    /** Comes before anything in a page is read. */
     private void use(CachedPage page) {
         page.usedLately = true;
         page.passed = false;
         if (pins != null) {
             pins.add(page);
+        }
+        stopIfPeeking();
+    }
+
+    private void stopIfPeeking() {
+        if (peeks) {
+            misses.stopPeeking();
         }
     }
 

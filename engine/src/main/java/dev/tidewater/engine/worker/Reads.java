@@ -51,6 +51,9 @@ final class Reads {
     /** By then the reader has given up. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** A view that has lately been too large gets this long to show that it no longer is. */
+    private static final Duration SECOND_CHANCE = Duration.ofMillis(500);
+
     /** A read that has not been evaluated to its end. It starts again after each miss, since its key may have changed. */
     private static final class Reading {
         final Request.Read request;
@@ -63,6 +66,9 @@ final class Reads {
         boolean hasMissed;
         boolean hasEnded;
 
+        /** Whether its reader has had a reply, and it goes on only to find out if the view is too large. */
+        boolean isAlone;
+
         Reading(Request.Read request, Consumer<Response> reply) {
             this.request = request;
             this.reply = reply;
@@ -73,6 +79,7 @@ final class Reads {
     private final Loop loop;
     private final Collection<HeldRange> ranges;
     private final long mostPinnedBytes;
+    private final LargeViews largeViews;
     private final Set<Reading> awaitingTurn = new LinkedHashSet<>();
     private final Set<Object> loads = new HashSet<>();
     private int waiting;
@@ -83,6 +90,7 @@ final class Reads {
         this.workshop = workshop;
         this.loop = workshop.facilities().ports().loop();
         this.ranges = ranges;
+        this.largeViews = new LargeViews(loop);
         this.mostPinnedBytes =
                 Math.max(LEAST_PINNED_LIMIT, workshop.facilities().settings().cacheBytes() / 4);
     }
@@ -184,7 +192,7 @@ final class Reads {
                 .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
             case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
-            case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _ -> {}
+            case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _, Outcome.Peeked _ -> {}
         }
     }
 
@@ -212,15 +220,17 @@ final class Reads {
         if (!reading.hasMissed) {
             reading.hasMissed = true;
             waiting++;
-            loop.schedule(PATIENCE, () -> decline(reading, "the key's state was not loaded in time"));
+            loop.schedule(
+                    largeViews.recentRefusal(reading.request).isPresent() ? SECOND_CHANCE : PATIENCE,
+                    () -> onTimeUp(reading));
         }
         if (reading.pinnedBytes > mostPinnedBytes) {
-            decline(
+            refuse(
                     reading,
-                    ReadAnswer.TOO_LARGE + "the view reads more than " + (mostPinnedBytes >> 20)
+                    "the view reads more than " + (mostPinnedBytes >> 20)
                             + " MiB of this key's state; read that by name, a page at a time");
         } else if (pinnedBytes > mostPinnedBytes) {
-            decline(reading, "too many reads are waiting");
+            decline(reading, largeViews.recentRefusal(reading.request).orElse("too many reads are waiting"));
         } else if (loads.size() >= MOST_LOADS) {
             awaitingTurn.add(reading);
         } else {
@@ -253,13 +263,17 @@ final class Reads {
         ReadAnswer answer = owner.answer(view, key.hash(), atOnce);
         int bytes = answer.bytes();
         if (bytes > ReadAnswer.MOST_BYTES) {
-            decline(
+            refuse(
                     reading,
-                    ReadAnswer.TOO_LARGE + "the view of this key has " + bytes + " bytes, and the limit is "
-                            + ReadAnswer.MOST_BYTES + "; read its state by name, a page at a time");
+                    "the view of this key has " + bytes + " bytes, and the limit is " + ReadAnswer.MOST_BYTES
+                            + "; read its state by name, a page at a time");
             return;
         }
+        largeViews.onAnswered(reading.request);
         end(reading);
+        if (reading.isAlone) {
+            return;
+        }
         Consumer<Response> reply = reading.reply;
         if (atOnce) {
             reply.accept(new Response.Value(answer));
@@ -280,15 +294,36 @@ final class Reads {
         workshop.wake().run();
     }
 
+    private void onTimeUp(Reading reading) {
+        String why = largeViews.recentRefusal(reading.request).orElse("the key's state was not loaded in time");
+        if (reading.hasEnded || !largeViews.admit(reading.request)) {
+            decline(reading, why);
+            return;
+        }
+        reading.isAlone = true;
+        loop.schedule(LargeViews.LIFETIME, () -> decline(reading, why));
+        reading.reply.accept(new Response.Declined(why));
+    }
+
+    private void refuse(Reading reading, String why) {
+        largeViews.onRefused(reading.request, ReadAnswer.TOO_LARGE + why);
+        decline(reading, ReadAnswer.TOO_LARGE + why);
+    }
+
     private void decline(Reading reading, String why) {
         if (!reading.hasEnded) {
             end(reading);
-            reading.reply.accept(new Response.Declined(why));
+            if (!reading.isAlone) {
+                reading.reply.accept(new Response.Declined(why));
+            }
         }
     }
 
     private void end(Reading reading) {
         reading.hasEnded = true;
+        if (reading.isAlone) {
+            largeViews.onStopped(reading.request);
+        }
         unpin(reading);
         if (reading.hasMissed) {
             waiting--;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
@@ -36,10 +36,13 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The job's code ends its worker, and a supervisor starts each one again. */
 class DeadlyCallsTest {
     private static final ValueSpec<Boolean> OPEN = new ValueSpec<>("open", Codecs.BOOLEAN);
+    private static final MapSpec<Long, Boolean> PARTS = new MapSpec<>("parts", Codecs.LONG, Codecs.BOOLEAN);
     private static final Service<String, String> LOOKUP = Service.of("lookup", word -> word);
 
     private final Scenario scenario = Scenario.ofFleet(1);
@@ -204,7 +207,7 @@ class DeadlyCallsTest {
         assertThat(deaths).isLessThanOrEqualTo(6);
     }
 
-    /** The first call waits for a service, so the second runs ahead, on state that it would never see in its turn. */
+    /** The first call waits for a service, so the second is started ahead, while the state is what it would never see in its turn. */
     @Test
     void aCallThatHungOnlyOnOldStateDoesNotBlockItsRecord() {
         cluster.workers().forEach(Machine::losePower);
@@ -213,11 +216,10 @@ class DeadlyCallsTest {
         cluster.workers().forEach(cluster::boot);
 
         runSeconds(180);
-        assertThat(hangs).isPositive();
         assertThat(done).contains("open");
 
-        KnownBug.expectFailure(
-                "K42", "hung on", () -> assertThat(done).as(problems()).contains("close"));
+        assertThat(done).as(problems()).contains("close");
+        assertThat(hangs).isZero();
     }
 
     @Test
@@ -229,8 +231,35 @@ class DeadlyCallsTest {
 
         runSeconds(180);
 
-        assertThat(deaths).isEqualTo(2);
+        assertThat(deaths).isZero();
         assertThat(done).as(problems()).contains("close or die");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get", "walk", "walk back", "catch"})
+    void norDoesOneThatWouldHangOnAnOldMap(String read) {
+        cluster.workers().forEach(Machine::losePower);
+        send("open");
+        send(read);
+        cluster.workers().forEach(cluster::boot);
+
+        runSeconds(180);
+
+        assertThat(done).as(problems()).contains(read);
+        assertThat(hangs).isZero();
+    }
+
+    @Test
+    void aCallThatAlwaysHangsCostsOneRestartThoughItWasStartedAhead() {
+        cluster.workers().forEach(Machine::losePower);
+        send("open");
+        send("read and hang");
+        cluster.workers().forEach(cluster::boot);
+
+        runSeconds(240);
+
+        assertThat(hangs).isOne();
+        assertThat(problems()).contains("hung on").contains("offset 2");
     }
 
     private void process(String word, Context context) {
@@ -253,6 +282,16 @@ class DeadlyCallsTest {
                     lookUp("step " + i, context);
                 }
                 context.state(OPEN).set(true);
+                context.state(PARTS).put(1L, true);
+            }
+            case "get" -> hangUnless(context.state(PARTS).get(1L) != null);
+            case "walk" -> hangUnless(!context.state(PARTS).entries().isEmpty());
+            case "walk back" ->
+                hangUnless(context.state(PARTS).scan().descending().iterator().hasNext());
+            case "catch" -> hangUnless(isOpenOrUnknown(context) && isOpenOrUnknown(context));
+            case "read and hang" -> {
+                context.state(OPEN).get();
+                hang();
             }
             case "close" -> {
                 if (context.state(OPEN).get() == null) {
@@ -267,6 +306,21 @@ class DeadlyCallsTest {
             default -> {}
         }
         done.add(word);
+    }
+
+    private void hangUnless(boolean holds) {
+        if (!holds) {
+            hang();
+        }
+    }
+
+    /** It catches even what the engine unwinds a call with. */
+    private static boolean isOpenOrUnknown(Context context) {
+        try {
+            return context.state(OPEN).get() != null;
+        } catch (Error _) {
+            return true;
+        }
     }
 
     private byte[] view(String key) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
@@ -39,7 +38,13 @@ class LargeViewTest extends StagedCounts {
                     parts.forEach(view::put);
                     return view.array();
                 })
-                .process((_, name, context) -> context.state(PARTS).put(name, new byte[PART_BYTES])));
+                .process((_, name, context) -> {
+                    if (name.equals("clear")) {
+                        context.state(PARTS).clear();
+                    } else {
+                        context.state(PARTS).put(name, new byte[PART_BYTES]);
+                    }
+                }));
     }
 
     @BeforeEach
@@ -64,7 +69,30 @@ class LargeViewTest extends StagedCounts {
         taskDelayMillis = 200;
         String answers = readThrice();
 
-        KnownBug.expectFailure("E5", "in time", () -> assertThat(answers).contains(ReadAnswer.TOO_LARGE));
+        assertThat(answers).contains(ReadAnswer.TOO_LARGE);
+    }
+
+    @Test
+    void soDoesOneThatIsAskedEverySecond() {
+        taskDelayMillis = 200;
+        List<Result<ReadAnswer>> answers = new ArrayList<>();
+        for (int second = 0; second < 200; second++) {
+            operator.client().read(Codecs.STRING.encode("key"), false, answers::add);
+            pass(1);
+        }
+
+        assertThat(answers.subList(60, answers.size()))
+                .hasSizeGreaterThan(100)
+                .allMatch(answer -> answer.toString().contains(ReadAnswer.TOO_LARGE));
+    }
+
+    @Test
+    void aViewThatHasShrunkIsAnsweredAtOnce() {
+        assertThat(readThrice()).contains(ReadAnswer.TOO_LARGE);
+        send("key", "clear");
+        pass(2);
+
+        assertThat(readThrice()).doesNotContain("Failed");
     }
 
     private String readThrice() {

@@ -58,6 +58,21 @@ import org.jspecify.annotations.Nullable;
 public final class JobCall<K, V> implements Context {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
+    private final class Misses implements StateAccess.Misses {
+        @Override
+        public LoadedPages await(PageQuery query) {
+            parking.await(new Outcome.Missed(query));
+            LoadedPages pages = loaded;
+            loaded = LoadedPages.NONE;
+            return pages;
+        }
+
+        @Override
+        public void stopPeeking() {
+            parking.await(new Outcome.Peeked());
+        }
+    }
+
     private final Stage<K, V> stage;
     private final int firstPartition;
     private final int partitions;
@@ -110,7 +125,7 @@ public final class JobCall<K, V> implements Context {
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
-        this.access = new StateAccess(shared, this::await, parking::requireItsThread, this::check);
+        this.access = new StateAccess(shared, new Misses(), parking::requireItsThread, this::check);
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey);
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
@@ -203,6 +218,11 @@ public final class JobCall<K, V> implements Context {
     /** For a call that may be repeated: keeps the pages that it reads in the cache, until it is {@linkplain #clear cleared}. */
     public void pinWhatItReads() {
         pinning = true;
+    }
+
+    /** See {@link StateAccess#peek}. */
+    public void peek(boolean onlyPeeks) {
+        access.peek(onlyPeeks);
     }
 
     /** About how much memory it takes while it waits or is done. */
@@ -332,13 +352,6 @@ public final class JobCall<K, V> implements Context {
     /** Before there is a watermark no time is late, and the one just after it would fit no window. */
     private long emittedMillis() {
         return timer != null && watermark == WatermarkRule.NONE ? timer.atMillis() : timestampMillis;
-    }
-
-    private LoadedPages await(PageQuery query) {
-        parking.await(new Outcome.Missed(query));
-        LoadedPages pages = loaded;
-        loaded = LoadedPages.NONE;
-        return pages;
     }
 
     private void check(StateSpec spec) {

@@ -18,6 +18,9 @@ public sealed interface Outcome {
 
     record Asks(Service<?, ?> service, Callable<?> request) implements Waits {}
 
+    /** It only peeks, and has come to state that is in memory. It is not to be resumed. */
+    record Peeked() implements Waits {}
+
     record Rejected(String reason) implements Outcome {}
 
     record Late() implements Outcome {}

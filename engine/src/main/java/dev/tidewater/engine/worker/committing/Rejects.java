@@ -2,12 +2,14 @@ package dev.tidewater.engine.worker.committing;
 
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on what one range could not process. Each method returns false if the stage has nowhere to put it. */
@@ -66,6 +68,7 @@ public final class Rejects {
                 topic,
                 whole == null
                         ? new DeadLetter(partition.index(), offset, key, value, reason)
+                                .withOwnHeaders(OutputRecords.headersOf(records, index, DeadLetter.MOST_OWN_HEADERS))
                         : new DeadLetter(
                                 partition.index(),
                                 offset,
@@ -73,7 +76,8 @@ public final class Rejects {
                                 value,
                                 reason,
                                 Math.max(0, whole.keyBytes()),
-                                Math.max(0, whole.valueBytes() - header)));
+                                Math.max(0, whole.valueBytes() - header),
+                                Optional.empty()));
     }
 
     private boolean add(@Nullable String topic, DeadLetter letter) {

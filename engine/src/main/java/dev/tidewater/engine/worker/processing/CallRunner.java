@@ -67,9 +67,17 @@ final class CallRunner {
         if (pending.phase == Phase.WAITING || pending.phase == Phase.DONE) {
             return;
         }
+        boolean isNext = isNextOfItsKey.test(pending);
+        pending.peeks = !isNext && (pending.phase == Phase.IDLE || pending.peeks);
+        if (pending.peeks && pending.attempts > 0) {
+            // It has loaded what it could, and the state is not yet what it will be in its turn.
+            reset(pending);
+            return;
+        }
         JobCall<?, ?> call = pending.call == null ? stages.borrow(partition, undeclared) : pending.call;
         pending.call = call;
-        if (!isNextOfItsKey.test(pending)) {
+        call.peek(pending.peeks);
+        if (pending.peeks) {
             workshop.running().markAhead();
         }
         enter(pending);
@@ -153,7 +161,7 @@ final class CallRunner {
             case Outcome.Missed(PageQuery query) -> load(pending, call, query);
             case Outcome.Asks asks when isNextOfItsKey.test(pending) -> ask(pending, call, asks);
             // The request may rest on state that an earlier call is about to change, and it cannot be taken back.
-            case Outcome.Asks _ -> reset(pending);
+            case Outcome.Asks _, Outcome.Peeked _ -> reset(pending);
             case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
                 pending.hasEnded = true;
                 call.dropReplies();
@@ -177,7 +185,7 @@ final class CallRunner {
             return;
         }
         workshop.facilities().tally().misses++;
-        boolean runsOnce = call.isParked() && pending.key.calls == 1;
+        boolean runsOnce = call.isParked() && pending.key.calls == 1 && !pending.peeks;
         cache.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
                 call.onLoaded(query, pages);

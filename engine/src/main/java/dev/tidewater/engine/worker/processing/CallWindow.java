@@ -28,18 +28,15 @@ import org.jspecify.annotations.Nullable;
  * Runs one range's calls out of order, and hands them back in order.
  *
  * <p>The {@link Processor} asks for the outcome of the event or timer whose turn it is: the <em>head</em>. Usually that call
- * runs at once and nothing here is used. If it has to wait, later calls are started meanwhile, each on the state as it is
- * now. At its own turn a call's outcome is taken if no other call of its key has retired since it began. If one has, it is
- * <em>stale</em>: it has served to load its pages, and is run again.
+ * runs at once and nothing here is used. If it has to wait, later calls are started meanwhile. At its own turn a call's outcome
+ * is taken if no other call of its key has retired since it began. If one has, it is <em>stale</em>, and is run again.
  *
- * <p>A request to a service cannot be taken back, so it is made only by a call that can no longer become stale.
+ * <p>A request to a service cannot be taken back, and the job's code may never end on state that it would not see in its turn. So a call
+ * that can still become stale gets neither. It only <em>peeks</em>: it is run up to its first read, to load that page.
  */
 final class CallWindow {
     private static final int MAX_PENDING_TIMERS = 512;
     private static final int EVENTS_PER_SEARCH = 16;
-
-    /** A busy key makes its later calls stale all the time. This keeps what they cost linear in what they read. */
-    private static final int MAX_ATTEMPTS_AHEAD = 4;
 
     private final Workshop workshop;
     private final int partition;
@@ -289,12 +286,7 @@ final class CallWindow {
         if (pending == head || pending.phase == Phase.RETIRED || runner.isForbidden(pending)) {
             return true;
         }
-        boolean startsAgain = pending.phase == Phase.IDLE || pending.isStale();
-        if (startsAgain && pending.attempts >= MAX_ATTEMPTS_AHEAD && !isNextOfItsKey(pending)) {
-            runner.reset(pending);
-        } else {
-            advance(pending, false);
-        }
+        advance(pending, false);
         return true;
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * IDLE    → WAITING, DONE   it is started
  * WAITING → WOKEN           its page or its reply has come
  * WOKEN   → WAITING, DONE   it goes on
- * any     → IDLE            it has become stale, or wants a service before it is sure to be right
+ * any     → IDLE            it has become stale, or wants state or a service before it is sure to be right
  * any     → RETIRED         its turn has ended, or it is discarded
  * </pre>
  */
@@ -87,7 +87,10 @@ final class PendingCall {
     /** How often it has been started. It also tells the answer to an earlier attempt from one to this. */
     int attempts;
 
-    /** Whether it has run to its end, if only on stale state, so that its pages are loaded. */
+    /** Whether it has yet to be next of its key, so that this attempt is shown no state. */
+    boolean peeks;
+
+    /** Whether it has run to its end, so that its pages are loaded. */
     boolean hasEnded;
 
     /** Whether it has made a request. Nothing can then go before it, even if its range forgets how it knew that. */
