@@ -22,6 +22,8 @@ the `skip-record` command. The owner goes on waiting when the record's time has 
 So do later owners. The range commits the record's offset and time, and its checkpoint keeps them through splits, joins, resets, savepoints and exports, until its offset has passed the record.
 Both must match, so another record that takes the offset after a reset is not held. Checkpoints and the journal's sections each have one more field, which an older build skips.
 
+So do the partition's other ranges. The leader passes on what the workers' checkpoints hold, in its answers to heartbeats, so a range that is far behind waits there too. Those answers have one more field.
+
 **In a backlog, only the broker could have told.** It alone sees when a record arrives. So an input with event time that Tidewater creates gets `message.timestamp.after.max.ms=120000`, and a new job refuses to start
 on one that has neither such a limit nor `LogAppendTime` (`StampLimits`). The sender of such a record then gets an error, and nothing was acknowledged. That costs a new job on an existing topic one change of its settings.
 A job that exists, or that starts from a savepoint, goes on, and `status` reports a problem until the topic has the limit. The leader looks every ten seconds, so it also sees a topic that is changed or created again.
@@ -34,7 +36,7 @@ A restart no longer ends the wait. So the wait becomes final only if the record 
 (`aSoundRecordThatIsReadWhileBothClocksAreBehindIsNotHeldForGood`).
 
 It does not cover a time within the limit, which `aheadAtMost` can narrow, or a record with a wrong Kafka timestamp that got into the topic all the same, and that its range first reads when that time is near or past.
-That includes a range whose owner died before it could commit the wait, one that was behind the others of its partition, and a job that goes on in another topic.
+That includes a range whose owner died before it could commit the wait, and a job that goes on in another topic.
 None of these can put the watermark more than two minutes in the future. A watermark that an earlier build put there stays there.
 
 ## Test
@@ -49,6 +51,7 @@ Checkpoints now keep it. `aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnly
 `theWaitBeforeARecordFromTheFutureGoesOnInAJobFromASavepoint` fail without that.
 
 A job that was running heard nothing when its input lost the limit, and a restored one had only a line in a log. The end of `ChangingInputIT.aNewJobsInputTakesNoRecordThatIsStampedInTheFuture` now checks `status`.
+A range that was far behind believed a record that its neighbour was holding. `aRangeThatIsFarBehindItsNeighbourWaitsBeforeTheRecordFromTheFutureThatThatHasSeen` fails without the fix.
 A job that might not read its input's settings said nothing at all. `ShortExpiryIT.anInputWhoseSettingsTheJobMayNotReadMayTakeRecordsFromTheFuture` fails without the fix.
 A job that was recovered with `--recover-job` had an empty control log, so by reading it passed for a new one and was refused. It now counts as a job with a past; no test has that case.
 The metering job and the starter have no event time, and the shop job and NEXMark allow future times, so the refusal meets none of them.
@@ -68,7 +71,6 @@ A rule that believes a leap only once later records have confirmed it would foll
 
 To refuse or stop a job whose input lacks the limit would not help. The topic takes such records all the same, and a job that does not run makes a backlog of them, where one that runs would have held them.
 
-What is proved is that no reader can tell, if no range read the record while it was still ahead and lived to commit that. One case lies outside it: one range of a partition holds the record, and another is so far behind that it first reads it when its time is near.
-The first is a witness, and `status` names the record, but the second is not told, and believes it unless the operator has skipped it by then.
+What is proved is that no reader can tell, if no range read the record while it was still ahead and lived to commit that. A range that hears of it only after it has read the record, because it or the witness was cut off from the leader, is in the same position, since it may not wait for its neighbours (PR58).
 
 `anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. `aRecordFromTheFutureMakesNoEventLateInABacklog` is the first, and is expected to fail.

@@ -131,6 +131,9 @@ final class OutputGuards {
                 topic,
                 StampLimits.SETTINGS,
                 result -> then.accept(result.map(found -> {
+                    if (Errors.forCode(found.errorCode()) == Errors.TOPIC_AUTHORIZATION_FAILED) {
+                        return Optional.of(StampLimits.unreadable(topic));
+                    }
                     Map<String, String> settings = new HashMap<>();
                     found.configs().forEach(each -> settings.put(each.name(), each.value()));
                     return settings.isEmpty() ? Optional.empty() : StampLimits.objection(topic, settings, mostAhead);

@@ -23,6 +23,12 @@ final class StampLimits {
         return Map.of(LIMIT, Long.toString(mostAhead.toMillis()));
     }
 
+    static String unreadable(String topic) {
+        return "topic " + topic
+                + " may take records that are stamped in the future, which would make sound events late."
+                + " Give the job's Kafka user DescribeConfigs on it, so that it can tell";
+    }
+
     /** What an operator must do, unless the topic's settings are enough. */
     static Optional<String> objection(String topic, Map<String, String> settings, Duration mostAhead) {
         String limit = settings.get(LIMIT);

@@ -127,6 +127,16 @@ class ShortExpiryIT {
     }
 
     @Test
+    void anInputWhoseSettingsTheJobMayNotReadMayTakeRecordsFromTheFuture() throws Exception {
+        String topic = kafka.createTopic(1);
+        deny(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, topic);
+
+        Optional<String> problem = eventually(then -> log.checkFutureStamps(topic, Duration.ofMinutes(2), then));
+
+        assertThat(problem.orElseThrow()).contains(topic, "DescribeConfigs");
+    }
+
+    @Test
     void aLimitThatIsOverTheExpiryIsNotTakenForAGuardIfTheExpiryMayNotBeRead() throws Exception {
         String topic = kafka.createTopic(1, Map.of(LIMIT, "300000"));
         deny(AclOperation.DESCRIBE_CONFIGS, ResourceType.CLUSTER, Resource.CLUSTER_NAME);

@@ -191,12 +191,14 @@ public sealed interface Message {
             @Field(8) List<Resumption> resumptions,
             @Field(9) List<HungCall> hungCalls,
             @Field(70) Optional<Stop> stop,
-            @Field(60) Optional<Long> sinceFenceMillis)
+            @Field(60) Optional<Long> sinceFenceMillis,
+            @Field(115) List<HeldRecord> heldRecords)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */
     @Case(8)
-    record Unchanged(@Field(1) Address controller) implements Notice {}
+    record Unchanged(
+            @Field(1) Address controller, @Field(115) List<HeldRecord> heldRecords) implements Notice {}
 
     /** Controller to worker: its term is over. */
     @Case(9)

@@ -13,6 +13,11 @@ import java.util.function.LongSupplier;
  * never decides what the watermark is.
  */
 public final class FutureRecords {
+    /** What the partition's other ranges have found. */
+    public interface Neighbours {
+        boolean haveHeld(long offset, long millis);
+    }
+
     private static final long NO_OFFSET = -1;
 
     /** After a pause both clocks may be behind, until a commit tells the brokers' time. The first may have been under way already. */
@@ -23,6 +28,7 @@ public final class FutureRecords {
     private final JobClock clock;
     private final LongSupplier commits;
     private final String remedy;
+    private final Neighbours neighbours;
 
     /** A time that a record has had and the clock has reached. The clock is read only for a later one. */
     private long boundMillis = Long.MIN_VALUE;
@@ -41,7 +47,9 @@ public final class FutureRecords {
      * @param commits how many of the term's commits count
      * @param remedy the command that skips a record of the partition, without the offset
      */
-    public FutureRecords(EventTime<?> time, JobClock clock, LongSupplier commits, String remedy) {
+    public FutureRecords(
+            EventTime<?> time, JobClock clock, LongSupplier commits, String remedy, Neighbours neighbours) {
+        this.neighbours = neighbours;
         this.allowed = time.allowsFutureTimes();
         this.mostAheadMillis = time.recordsAheadAtMost().toMillis();
         this.clock = clock;
@@ -55,7 +63,9 @@ public final class FutureRecords {
 
     /** @param millis the record's time, which is {@link WatermarkRule#NONE} once an operator has skipped it */
     boolean holds(long offset, long millis) {
-        boolean staysHeld = (certain && offset == heldOffset && millis == heldMillis) || isInherited(offset, millis);
+        boolean staysHeld = (certain && offset == heldOffset && millis == heldMillis)
+                || isInherited(offset, millis)
+                || (!allowed && neighbours.haveHeld(offset, millis));
         if (!staysHeld && (allowed || !isAhead(millis))) {
             heldOffset = NO_OFFSET;
             return false;

@@ -246,7 +246,10 @@ final class WorkerTerm implements Exchange.Handler {
                 }
                 ranges.values().forEach(range -> range.beginIfReady(handovers));
             }
-            case Message.Unchanged(Address controller) -> link.heardFrom(controller);
+            case Message.Unchanged unchanged -> {
+                workshop.stages().onHeldRecords(unchanged.heldRecords());
+                link.heardFrom(unchanged.controller());
+            }
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
@@ -327,6 +330,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
+        workshop.stages().onHeldRecords(assignment.heldRecords());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());

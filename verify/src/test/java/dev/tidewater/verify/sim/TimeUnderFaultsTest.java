@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
@@ -62,6 +64,7 @@ class TimeUnderFaultsTest {
     private Operator operator;
     private long brokersSkewMillis;
     private long roughnessMillis;
+    private String hostThatReadsNothing = "";
 
     @ParameterizedTest
     @ValueSource(longs = {2 * HOUR, -2 * HOUR})
@@ -346,6 +349,37 @@ class TimeUnderFaultsTest {
         assertThat(published).containsExactlyInAnyOrder("out ann", allowed ? "late ann" : "bad ann");
     }
 
+    @Test
+    void aRangeThatIsFarBehindItsNeighbourWaitsBeforeTheRecordFromTheFutureThatThatHasSeen() {
+        start(() -> timed(byField()), 0);
+        cluster.ensureWorkers(3);
+        runSeconds(10);
+        operator.client().command(new Command.Rescale(3), _ -> {});
+        runSeconds(20);
+        int partition = IntStream.range(0, 2)
+                .filter(candidate -> hostsWith(candidate).size() > 1)
+                .findFirst()
+                .orElseThrow();
+        List<String> keys = IntStream.range(0, 60)
+                .mapToObj(key -> "k" + key)
+                .filter(key -> scenario.partitionOf(key) == partition)
+                .toList();
+        hostThatReadsNothing = hostsWith(partition).getFirst();
+        runSeconds(5);
+
+        long offset = produce(partition, keys.getFirst(), now() + 140_000, now() + 140_000);
+        keys.forEach(key -> send(key, now()));
+        runSeconds(30);
+        hostThatReadsNothing = "";
+        runSeconds(10);
+        assertThat(published).isEmpty();
+
+        CallSite site = CallSite.ofRecord("in", new Partition("in", partition), offset);
+        operator.client().remedy(new Remedy.SkipRecord(site, true, true), true, _ -> {});
+        runSeconds(30);
+        assertThat(published).filteredOn(line -> line.startsWith("out")).hasSameSizeAs(keys);
+    }
+
     /** So it is after a pause in which the machine's clocks stood still, until a commit tells the brokers' time. */
     @Test
     void aSoundRecordThatIsReadWhileBothClocksAreBehindIsNotHeldForGood() {
@@ -603,20 +637,24 @@ class TimeUnderFaultsTest {
             }
         });
         cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
-        cluster.tap((_, ports) -> withSkewedBrokers(ports));
+        cluster.tap((machine, ports) -> withSkewedBrokers(ports, machine));
         cluster.start();
         operator = new Operator(world, scenario, cluster, Optional::empty);
         operator.client().command(new Command.Rescale(1), _ -> {});
         runSeconds(5);
     }
 
-    private Ports withSkewedBrokers(Ports ports) {
+    private Ports withSkewedBrokers(Ports ports, Machine machine) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(),
                 new Class<?>[] {Log.class},
                 (_, method, arguments) -> switch (method.getName()) {
                     case "nowMillis" -> ports.log().nowMillis() + brokersSkewMillis;
                     case "roughnessMillis" -> (long) method.invoke(ports.log()) + roughnessMillis;
+                    case "readOn" -> {
+                        readWhenAllowed(ports, machine, arguments);
+                        yield null;
+                    }
                     default -> method.invoke(ports.log(), arguments);
                 });
         return new Ports(
@@ -628,6 +666,29 @@ class TimeUnderFaultsTest {
                 ports.store(),
                 ports.random(),
                 ports.witness());
+    }
+
+    @SuppressWarnings("unchecked")
+    private void readWhenAllowed(Ports ports, Machine machine, Object[] arguments) {
+        if (machine.host().equals(hostThatReadsNothing)) {
+            ports.loop().schedule(Duration.ofSeconds(1), () -> readWhenAllowed(ports, machine, arguments));
+            return;
+        }
+        ports.log()
+                .readOn(
+                        (Partition) arguments[0],
+                        (long) arguments[1],
+                        (int) arguments[2],
+                        (int) arguments[3],
+                        (Consumer<Result<Records>>) arguments[4]);
+    }
+
+    private List<String> hostsWith(int partition) {
+        return status().workers().stream()
+                .filter(worker ->
+                        worker.ranges().stream().anyMatch(range -> range.range().partition() == partition))
+                .map(worker -> worker.info().address().text().split(":", 2)[0])
+                .toList();
     }
 
     private Result<ReadAnswer> read(String key) {

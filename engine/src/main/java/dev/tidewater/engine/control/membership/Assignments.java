@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Message;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
 public final class Assignments {
@@ -32,6 +34,8 @@ public final class Assignments {
 
     /** When a term that held ranges last ended. A new leader takes that to be now, since it is not logged. */
     private Optional<Long> fencedNanos;
+
+    private List<HeldRecord> heldRecords = List.of();
 
     public Assignments(LeaderContext context, Roster roster) {
         this.context = context;
@@ -112,7 +116,8 @@ public final class Assignments {
 
     /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
     public void tick() {
-        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address());
+        heldRecords = findHeldRecords();
+        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address(), heldRecords);
         upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
         upToDate.clear();
     }
@@ -153,7 +158,8 @@ public final class Assignments {
                         member.resumptions(),
                         hungCallsFor(member, grants),
                         state.stop(),
-                        fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)));
+                        fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
+                        heldRecords);
                 Roster.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {
@@ -165,6 +171,18 @@ public final class Assignments {
             });
         }
         toSend.clear();
+    }
+
+    /** Those in the workers' last checkpoints. */
+    private List<HeldRecord> findHeldRecords() {
+        Stream<Checkpoint> reported = state.members().stream()
+                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .flatMap(report -> report.restatement().checkpoints().stream());
+        return reported.filter(checkpoint -> !checkpoint.futureRecords().isEmpty())
+                .flatMap(checkpoint -> checkpoint.futureRecords().stream()
+                        .map(record -> new HeldRecord(checkpoint.range().partition(), record)))
+                .distinct()
+                .toList();
     }
 
     /** While the control log takes no writes, each of a worker's heartbeats would otherwise add another copy to the queue. */

@@ -3,9 +3,11 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.schema.UndeclaredStates;
@@ -20,8 +22,10 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -31,6 +35,7 @@ import java.util.stream.IntStream;
 /** The job's stages as one term runs them. */
 public final class Stages {
     private static final int MAX_IDLE_CALLS = 1024;
+    private static final int MOST_HELD_RECORDS = 4096;
 
     /** A stage's calls that are not in use, and how to make another. */
     private record Pool(Deque<JobCall<?, ?>> idle, Supplier<JobCall<?, ?>> factory) {}
@@ -41,6 +46,9 @@ public final class Stages {
     private final Layout layout;
     private final JobClock clock;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
+
+    /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
+    private final SequencedSet<HeldRecord> heldRecords = new LinkedHashSet<>();
 
     public Stages(Job job, Code code, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
         this.job = job;
@@ -116,6 +124,14 @@ public final class Stages {
                 .findFirst();
     }
 
+    /** Tells of records from the future that ranges have stopped before, here or on other workers. */
+    public void onHeldRecords(List<HeldRecord> records) {
+        records.forEach(heldRecords::addLast);
+        while (heldRecords.size() > MOST_HELD_RECORDS) {
+            heldRecords.removeFirst();
+        }
+    }
+
     /** Empty for a stage that reads a Kafka topic without event time. */
     public Optional<WatermarkRule> newWatermarkRule(
             int partition, LongSupplier commits, UnaryOperator<BoundedLateness.Timestamps> guard) {
@@ -149,6 +165,12 @@ public final class Stages {
                 guard.apply(times),
                 guard.apply(times::ofAccepted),
                 stage.deadLetterTopic() != null,
-                new FutureRecords(time, clock, commits, skip));
+                new FutureRecords(
+                        time,
+                        clock,
+                        commits,
+                        skip,
+                        (offset, millis) -> !heldRecords.isEmpty()
+                                && heldRecords.contains(new HeldRecord(partition, new FutureRecord(offset, millis)))));
     }
 }
