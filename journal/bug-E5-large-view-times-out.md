@@ -18,5 +18,5 @@ The reads that come before the first load has ended still get 503, since nobody 
 A view that has shrunk, and is still slow to load, is refused until one load of it has ended. Reads by name are not affected.
 
 ## Test
-`LargeViewTest.aBusyWorkerSaysThatItIsTooLarge` and `soDoesOneThatIsAskedEverySecond`, in which each task waits 200 ms, fail without the fix. `aViewThatHasShrunkIsAnsweredAtOnce` checks that a kept refusal hides no answer.
+`LargeViewTest.aBusyWorkerSaysThatItIsTooLarge` and `soDoesOneThatIsAskedAgainWhileItLoads`, in which each task waits 200 ms, fail without the fix. `aViewThatHasShrunkIsAnsweredAtOnce` checks that a kept refusal hides no answer.
 The trial was not run again.

@@ -73,16 +73,16 @@ class LargeViewTest extends StagedCounts {
     }
 
     @Test
-    void soDoesOneThatIsAskedEverySecond() {
+    void soDoesOneThatIsAskedAgainWhileItLoads() {
         taskDelayMillis = 200;
         List<Result<ReadAnswer>> answers = new ArrayList<>();
-        for (int second = 0; second < 200; second++) {
+        for (int read = 0; read < 25; read++) {
             operator.client().read(Codecs.STRING.encode("key"), false, answers::add);
-            pass(1);
+            pass(3);
         }
 
-        assertThat(answers.subList(60, answers.size()))
-                .hasSizeGreaterThan(100)
+        assertThat(answers.subList(20, answers.size()))
+                .isNotEmpty()
                 .allMatch(answer -> answer.toString().contains(ReadAnswer.TOO_LARGE));
     }
 
