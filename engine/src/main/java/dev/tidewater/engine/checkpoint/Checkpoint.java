@@ -47,7 +47,7 @@ public record Checkpoint(
         @Field(31) List<FutureRecord> futureRecords,
         @Field(60) List<StateNote> notes,
         @Field(100) Optional<WayBack> wayBack,
- @Field(value = 114, optional = true) long requestMillis) {
+        @Field(value = 114, optional = true) long requestMillis) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -72,7 +72,8 @@ public record Checkpoint(
                 List.of(),
                 List.of(),
                 List.of(),
-                Optional.empty(), 0);
+                Optional.empty(),
+                0);
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -118,7 +119,11 @@ public record Checkpoint(
                         .toList())
                 .noting(predecessors.stream()
                         .flatMap(part -> part.notes.stream())
-                        .toList()).withRequestMillis(predecessors.stream().mapToLong(Checkpoint::requestMillis).max().orElseThrow());
+                        .toList())
+                .withRequestMillis(predecessors.stream()
+                        .mapToLong(Checkpoint::requestMillis)
+                        .max()
+                        .orElseThrow());
     }
 
     /** There is none if some of the spans were in a journal that has been replaced since. */
@@ -161,7 +166,8 @@ public record Checkpoint(
                 skippedTimers,
                 notBefore(newOffset, futureRecords.stream()),
                 notes,
-                wayBack, requestMillis);
+                wayBack,
+                requestMillis);
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
@@ -178,14 +184,27 @@ public record Checkpoint(
                 skippedTimers,
                 futureRecords,
                 notes,
-                wayBack, requestMillis);
+                wayBack,
+                requestMillis);
     }
 
     /** Besides those that it has. Any that its offset has passed are left out. */
     public Checkpoint stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, all, notes, wayBack, requestMillis);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                skippedTimers,
+                all,
+                notes,
+                wayBack,
+                requestMillis);
     }
 
     /** @param nonces of skips of timers that have been used */
@@ -198,7 +217,19 @@ public record Checkpoint(
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, latest, futureRecords, notes, wayBack, requestMillis);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                latest,
+                futureRecords,
+                notes,
+                wayBack,
+                requestMillis);
     }
 
     /** With these notes too, unless it has their layouts. */
@@ -221,12 +252,25 @@ public record Checkpoint(
                 skippedTimers,
                 futureRecords,
                 List.copyOf(all.values()),
-                wayBack, requestMillis);
+                wayBack,
+                requestMillis);
     }
 
     public Checkpoint withRequestMillis(long millis) {
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, futureRecords, notes, wayBack, millis);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                skippedTimers,
+                futureRecords,
+                notes,
+                wayBack,
+                millis);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -263,7 +307,8 @@ public record Checkpoint(
                 skippedTimers,
                 futureRecords,
                 notes,
-                newWayBack, requestMillis);
+                newWayBack,
+                requestMillis);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -300,7 +345,8 @@ public record Checkpoint(
                 .withLineage(layers, spans, wayBack)
                 .afterSkipping(skippedTimers)
                 .stoppingBefore(futureRecords.stream())
-                .noting(notes).withRequestMillis(requestMillis);
+                .noting(notes)
+                .withRequestMillis(requestMillis);
     }
 
     /** The next input offset for one key. */
