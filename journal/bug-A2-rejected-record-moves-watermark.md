@@ -25,6 +25,7 @@ or has emitted more than any topic or any call may take, it moves nothing. This 
 A stage with no dead letters rejects nothing, but blocks. There only a leap of over a minute is run in this way, and none with `allowingFutureTimes()`.
 
 It costs each such record one more decoding and call for each range of its partition, on workers that may not own its key. That is at most a thousand records for each second of event time.
+A range spends at most 100 ms on the times of one batch, and reads the rest again, so a slow function does not keep the worker from committing (`InputsTest.aBatchWhoseTimesAreSlowToReadIsTakenAPartAtATime`).
 A function that hangs before it uses its context can therefore cost one restart of each worker with a range of that partition, as a timestamp function can.
 
 It does not cover a verdict that the log does not hold: one that rests on state, timers or a service, or on an output topic's `max.message.bytes`. Such a record moves the watermark as it would if it were accepted.

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The records that one range has read and not yet processed, without other ranges' keys. */
@@ -58,11 +59,17 @@ public final class InputQueue {
     private static final long UNSEEN = -1;
     private static final long HELD_RETRY_NANOS = 1_000_000_000;
 
+    /** A record's time may take a call of the job's function, so a batch is given this long. The rest of it is read again. */
+    private static final long MOST_NANOS_PER_BATCH = 100_000_000;
+
+    private static final int RECORDS_PER_CLOCK_READING = 16;
+
     /** The objects and array headers of a queued batch. A quiet partition's batches have little else. */
     private static final int BYTES_PER_BATCH = 400;
 
     private final Range range;
     private final PartitionCheck partitionCheck;
+    private final LongSupplier nanos;
     private final Deque<Share> shares = new ArrayDeque<>();
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
@@ -102,7 +109,8 @@ public final class InputQueue {
     boolean lookedBack;
 
     /** Reading begins at a guess, or not at all if that is negative, until {@link #start} gives the true offset. */
-    InputQueue(Range range, long offsetHint, PartitionCheck partitionCheck) {
+    InputQueue(Range range, long offsetHint, PartitionCheck partitionCheck, LongSupplier nanos) {
+        this.nanos = nanos;
         this.partitionCheck = partitionCheck;
         this.range = range;
         this.readOffset = offsetHint;
@@ -427,6 +435,7 @@ public final class InputQueue {
         int count = 0;
         BitSet raising = new BitSet(0);
         long untilOffset = records.nextOffset();
+        long deadlineNanos = nanos.getAsLong() + MOST_NANOS_PER_BATCH;
         for (int i = 0; i < indices.length; i++) {
             long offset = records.offsets()[i];
             long after = WatermarkRule.NONE;
@@ -445,7 +454,12 @@ public final class InputQueue {
                 raising.set(count, after > watermarks[count]);
                 indices[count++] = i;
             }
+            boolean readsClock = after > readWatermark || i % RECORDS_PER_CLOCK_READING == 0;
             readWatermark = Math.max(readWatermark, after);
+            if (readsClock && offset >= readOffset && i + 1 < indices.length && nanos.getAsLong() > deadlineNanos) {
+                untilOffset = records.offsets()[i + 1];
+                break;
+            }
         }
         readWatermark = Math.max(readWatermark, from.watermarkAt(untilOffset));
         Share share = new Share(batch, indices, watermarks, count, untilOffset);

@@ -136,7 +136,7 @@ public final class Inputs {
     public InputQueue open(Range range, long offsetHint) {
         PartitionCheck check = partitionCheck(range.partition());
         check.lookIfDue();
-        InputQueue queue = new InputQueue(range, offsetHint, check);
+        InputQueue queue = new InputQueue(range, offsetHint, check, ports.loop()::nanos);
         queue.answeredNanos = ports.loop().nanos();
         queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
                 .add(queue);

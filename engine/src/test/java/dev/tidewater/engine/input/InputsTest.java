@@ -18,6 +18,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -98,6 +99,29 @@ class InputsTest {
 
         assertThat(queue.readOffset()).isEqualTo(4);
         assertThat(queue.contradictedBy(afterTheCut)).contains(new ReadEnd(6, 5));
+    }
+
+    @Test
+    void aBatchWhoseTimesAreSlowToReadIsTakenAPartAtATime() {
+        InputQueue queue = inputs.open(Range.whole(0), 0);
+        List<Long> seen = new ArrayList<>();
+        queue.start(partAt(Slice.ALL, 0, 5), Optional.of((records, index) -> {
+            loop.runFor(Duration.ofMillis(60).toNanos());
+            seen.add(records.offsets()[index]);
+            return records.offsets()[index];
+        }));
+
+        queue.offer(batchOf(0, 5, 5), 5);
+        assertThat(seen).containsExactly(0L, 1L);
+
+        queue.offer(batchOf(queue.readOffset(), 5, 5), 5);
+        queue.offer(batchOf(queue.readOffset(), 5, 5), 5);
+        for (long offset = 0; offset < 5; offset++) {
+            assertThat(queue.position()).isEqualTo(offset);
+            assertThat(queue.watermark()).isEqualTo(offset == 0 ? Long.MIN_VALUE : offset - 1);
+            queue.removeHead();
+        }
+        assertThat(seen).hasSize(5);
     }
 
     @Test
