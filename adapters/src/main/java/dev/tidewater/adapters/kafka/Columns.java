@@ -95,6 +95,7 @@ final class Columns {
                 List.copyOf(oversized),
                 nextRecordBytes,
                 List.of(),
+                Records.Seal.NONE,
                 headerLengths.length > count ? Arrays.copyOf(headerLengths, count) : headerLengths);
     }
 
