@@ -18,4 +18,4 @@ It costs availability: a worker that dies around an election of its journal has 
 `LostTailsTest.anOutputThatStaysOfflineForLongGetsNoResultTwice` had the counts 1, 2, 3, 3 without the fix. Its neighbours end the wait by order, and have a sound job go on by itself.
 
 ## Attacked
-A leader that is cut off from the output's broker waits too, and gives no wrong count, but no standby takes over: see [I3](bug-I3-leader-cut-from-an-output.md).
+A leader that is cut off from the output's broker waited too, with no wrong count, and no standby took over. That is fixed: see [I3](bug-I3-leader-cut-from-an-output.md).

@@ -8,6 +8,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Obstacle;
 import dev.tidewater.engine.control.log.Standby;
 import dev.tidewater.engine.control.log.UnansweredWorkers;
+import dev.tidewater.engine.control.log.UnreachedPartitions;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.savepoints.Restoration;
 import dev.tidewater.engine.control.storage.ControlRecovery;
@@ -51,6 +52,7 @@ public final class Controller {
     private final Obstacle obstacle;
     private final OwnCode ownCode;
     private final UnansweredWorkers unanswered;
+    private final UnreachedPartitions unreached;
     private Consumer<Boolean> onVetted = _ -> {};
     private @Nullable Leader leader;
 
@@ -76,6 +78,7 @@ public final class Controller {
         this.scaling = scaling;
         this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
         this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
+        this.unreached = new UnreachedPartitions(ports, settings);
         this.obstacle = new Obstacle(ports.loop());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
     }
@@ -159,6 +162,11 @@ public final class Controller {
                     @Override
                     public UnansweredWorkers unanswered() {
                         return unanswered;
+                    }
+
+                    @Override
+                    public UnreachedPartitions unreached() {
+                        return unreached;
                     }
                 },
                 trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));

@@ -2,7 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.log.ControlRecord;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -20,13 +20,16 @@ import org.junit.jupiter.api.Test;
 /** The leading controller cannot reach the broker of an output, though the workers and the standby can. */
 class CutOffLeaderTest extends StagedCounts {
     private final List<Machine> cutOff = new ArrayList<>();
+    private String cutTopic = COUNTS.topic();
     private boolean cutting;
+    private int claimsBefore;
 
     @BeforeEach
     void start() {
         cluster.tap(this::cuttable);
         startAndCountTwo();
         pass(4);
+        claimsBefore = claims();
         cutting = true;
     }
 
@@ -42,37 +45,86 @@ class CutOffLeaderTest extends StagedCounts {
 
     @Test
     void afterAnElectionInTheJournalTheStandbyReplacesIt() {
+        restartTheWorkerAroundAnElection();
+        pass(30);
+        assertThat(cluster.controllers()).hasSizeGreaterThan(cutOff.size());
+        assertThat(counts()).isEqualTo(upTo(3));
+
+        pass(300);
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+        assertThat(claims()).isEqualTo(claimsBefore + 1);
+    }
+
+    @Test
+    void theStandbyPublishesWhatADeadWorkerHadNot() {
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        count(1);
+        cluster.workers().forEach(Machine::kill);
+        bringBack.run();
+        cluster.workers().forEach(cluster::boot);
+        count(1);
+        pass(30);
+
+        assertRight(4);
+    }
+
+    @Test
+    void theStandbyTakesOverAFenceThatTheLeaderCannotWrite() {
+        cutTopic = Cluster.TOPICS.journal();
+        restart(cluster.workers());
+        count(1);
+        pass(30);
+
+        assertThat(cutOff).hasSize(1);
+        assertRight(3);
+    }
+
+    @Test
+    void anOutputThatIsOfflineForAllDeposesNobody() {
+        cutting = false;
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        restartTheWorkerAroundAnElection();
+        pass(300);
+        assertThat(problems()).anyMatch(problem -> problem.contains("waits for counts-0"));
+
+        bringBack.run();
+        pass(30);
+
+        assertRight(3);
+        assertThat(claims()).isEqualTo(claimsBefore);
+    }
+
+    private void restartTheWorkerAroundAnElection() {
         cluster.workers().forEach(Machine::kill);
         cluster.kafka()
                 .partitions(Cluster.TOPICS.journal())
                 .forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
         cluster.workers().forEach(cluster::boot);
         count(1);
-        pass(300);
-        assertThat(cluster.controllers()).hasSizeGreaterThan(cutOff.size());
-        List<Long> duringTheCut = counts();
-        assertThat(problems()).anyMatch(problem -> problem.contains("waits for counts-0"));
-
-        cutOff.forEach(Machine::kill);
-        pass(60);
-        assertRight(3);
-
-        KnownBug.expectFailure("I3", "3L", () -> assertThat(duringTheCut).isEqualTo(upTo(3)));
     }
 
-    /** The first controller to ask for the output is the one that leads. */
+    private int claims() {
+        List<ControlRecord> records = new ArrayList<>();
+        only(Cluster.TOPICS.control())
+                .showRecords((_, entry) -> records.add(ControlRecord.FORMAT.decode(entry.value())));
+        records.removeIf(record -> !(record instanceof ControlRecord.Claim));
+        return records.size();
+    }
+
+    /** The first controller to ask for the topic is the one that leads. */
     @SuppressWarnings("unchecked")
     private Ports cuttable(Machine machine, Ports ports) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    boolean toOutput = cutting
+                    boolean toTopic = cutting
                             && arguments != null
                             && arguments[0] instanceof Partition partition
-                            && partition.topic().equals(COUNTS.topic());
-                    if (toOutput && cutOff.isEmpty() && cluster.controllers().contains(machine)) {
+                            && partition.topic().equals(cutTopic);
+                    if (toTopic && cutOff.isEmpty() && cluster.controllers().contains(machine)) {
                         cutOff.add(machine);
                     }
-                    if (!toOutput || !cutOff.contains(machine)) {
+                    if (!toTopic || !cutOff.contains(machine)) {
                         return method.invoke(ports.log(), arguments);
                     }
                     Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];

@@ -2,6 +2,7 @@ package dev.tidewater.engine.control.log;
 
 import dev.tidewater.engine.commit.Addressed;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
@@ -22,6 +23,7 @@ public sealed interface ControlRecord {
      * Counts if it has the latest claim's generation and the next number. With no events, it is a sign of life.
      *
      * @param alone whether the leader hears no worker
+     * @param unreached a few partitions that failovers wait for, and that the leader does not get through to
      */
     @Case(2)
     record Batch(
@@ -29,10 +31,11 @@ public sealed interface ControlRecord {
             @Field(2) long number,
             @Field(3) List<ControlEvent> events,
             @Field(value = 33, optional = true) long address,
-            @Field(value = 72, optional = true) boolean alone)
+            @Field(value = 72, optional = true) boolean alone,
+            @Field(90) List<Partition> unreached)
             implements ControlRecord, Addressed {
         public Batch(long generation, long number, List<ControlEvent> events) {
-            this(generation, number, events, 0, false);
+            this(generation, number, events, 0, false, List.of());
         }
     }
 

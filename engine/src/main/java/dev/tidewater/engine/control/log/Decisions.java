@@ -44,6 +44,7 @@ public final class Decisions {
 
     private boolean mustRestate;
     private boolean alone;
+    private List<Partition> unreached = List.of();
 
     public Decisions(
             Ports ports, Settings settings, Partition log, ControlState state, long generation, Runnable onFenced) {
@@ -67,6 +68,11 @@ public final class Decisions {
     /** Sets what the standbys are told with each record from now on. */
     public void noteWhetherAlone(boolean hearsNoWorker) {
         alone = hearsNoWorker;
+    }
+
+    /** They are also told what failovers wait for that this leader cannot reach. */
+    public void noteUnreached(List<Partition> partitions) {
+        unreached = partitions;
     }
 
     /** The events of one turn of the loop go in one record, so they count together or not at all. */
@@ -200,7 +206,7 @@ public final class Decisions {
             state.apply(unsent.getFirst());
         }
         ControlRecord.Batch batch =
-                new ControlRecord.Batch(generation, nextNumber++, unsent, appender.address(), alone);
+                new ControlRecord.Batch(generation, nextNumber++, unsent, appender.address(), alone, unreached);
         eventsInFlight = !unsent.isEmpty();
         afterInFlight = afterUnsent;
         unsent = new ArrayList<>();

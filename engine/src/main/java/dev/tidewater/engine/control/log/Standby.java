@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <p>The probes say nothing of a leader that is still serving a pause, or waiting for a slow answer, after the log has become
  * quick again. So the standby's patience also grows with the {@link LeaderPace}.
  *
- * <p>It also claims a log that is not quiet, for the sake of {@link UnansweredWorkers}.
+ * <p>It also claims a log that is not quiet, for the sake of {@link UnansweredWorkers} or {@link UnreachedPartitions}.
  */
 public final class Standby implements LogScan.Visitor<ControlRecord> {
     /** Is given the state as of the claim, which is at this offset. */
@@ -34,6 +35,9 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
         /** Outlasts a standby, since it remembers how often it has led to a claim. */
         UnansweredWorkers unanswered();
+
+        /** Outlasts a standby for the same reason. */
+        UnreachedPartitions unreached();
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -145,6 +149,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                 generation = offset;
                 nextNumber = 1;
                 heir.unanswered().waitAfresh();
+                heir.unreached().note(List.of());
                 waitAfresh();
             }
 
@@ -185,6 +190,12 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
             LOG.warn(
                     "Most workers get no answer from the leader, and this controller can reach them, so it takes over");
             heir.unanswered().onClaim();
+            claim();
+        } else if (heir.unreached().areWithinReach()
+                && quietNanos < settings.failureTimeout().toNanos()) {
+            LOG.warn(
+                    "A failover waits for a partition that the leader cannot reach and this controller can, so it takes over");
+            heir.unreached().onClaim();
             claim();
         } else if (!probed && !probing && quietNanos > patienceNanos / 2) {
             probe();
@@ -235,6 +246,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                 heir.unanswered().waitAfresh();
             }
             heir.unanswered().noteWhetherLeaderIsAlone(batch.alone());
+            heir.unreached().note(batch.unreached());
             waitAfresh();
             batch.events().forEach(state::apply);
         }

@@ -8,6 +8,7 @@ import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Reachability;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
@@ -33,16 +34,22 @@ public final class ClosingTerms {
     /** Twice what a worker leaves unpublished before it waits. */
     private static final int COMMITS_TO_HOLD = 8;
 
+    private static final int MOST_PROBED = 16;
     private static final int MOST_UNLOGGED = 1 << 18;
 
     private final LeaderContext context;
     private final TermCloser.Shared shared;
+    private final Reachability reachability;
     private final Map<Term, TermCloser> closers = new TreeMap<>();
     private final Set<LoggedTails.Unchecked> unlogged = new LinkedHashSet<>();
     private final Map<Term, String> logged = new HashMap<>();
 
     public ClosingTerms(LeaderContext context) {
         this.context = context;
+        this.reachability = new Reachability(
+                context.ports().loop(),
+                context.settings().failureTimeout(),
+                context.ports().log()::extent);
         this.shared = new TermCloser.Shared(
                 new SharedBudget(),
                 new ExcessSearches(context.ports().log()),
@@ -108,6 +115,13 @@ public final class ClosingTerms {
     /** Passes on what operators have decided, and logs each problem when it begins or changes. */
     public void tick() {
         List.copyOf(closers.values()).forEach(TermCloser::endIfReady);
+        context.decisions()
+                .noteUnreached(closers.values().stream()
+                        .flatMap(closer -> closer.findAwaited(context.settings().failureTimeout()).stream())
+                        .distinct()
+                        .limit(MOST_PROBED)
+                        .filter(reachability::failsToReach)
+                        .toList());
         closers.forEach((term, closer) -> {
             List<Resumption> resumptions = context.state().member(term).resumptions();
             if (!closer.hasTaken(resumptions)) {

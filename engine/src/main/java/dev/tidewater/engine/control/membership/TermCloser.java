@@ -27,6 +27,7 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -135,6 +136,14 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                                 .map(
                                         tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
                                                 + ", which has lost its tail. Delete that topic, and see 'tidewater status' for the ways on"));
+    }
+
+    /** A partition that it has been waiting for, whatever the cause. */
+    Optional<Partition> findAwaited(Duration atLeast) {
+        if (fencing.problem().isPresent() || readProblem.isPresent()) {
+            return Optional.of(journal);
+        }
+        return publisher.stuckOutputs(atLeast).stream().findFirst().or(tail::findAwaited);
     }
 
     boolean awaitsAnOutput() {
