@@ -14,7 +14,7 @@ In another run, the older of two spares was cut from the store. It got all the r
 and nobody is passed over. A term makes its first commit at once and reports it at once, and spares have done so long before they are needed, so a failover is no slower. A spare that has never committed is fenced after twenty timeouts instead of two.
 
 It adds a field to the report. `status` lists a new spare one commit later. A spare that lost the store in the last few seconds can still be chosen; it is then replaced as in [K43](bug-K43-sick-worker-keeps-its-ranges.md).
-A worker that reaches its journal's broker but not an input's counts as fit.
+A worker that reaches its journal's broker but not an input's counts as fit until it has failed to read that.
 
 ## Test
 `SickMembersTest.aWorkerThatCannotReachKafkaIsNotGivenWorkAgainAndAgain` and `aSpareThatCannotReachTheStoreIsPassedOverForOneThatCan`, which were expected failures before the fix.
@@ -22,5 +22,5 @@ On real processes, a worker that was cut from Kafka for 104 s was given no range
 
 ## Attacked
 If only a sick worker is left, it is given the ranges (`aSickWorkerIsGivenTheRangesIfNoOtherIsLeft`). By reading, a worker that makes others be passed over can always be given ranges itself, in an upgrade too.
-A worker that is cut only from its input's broker is not replaced: [Y4](bug-Y4-worker-cut-from-its-input.md).
+A worker that is cut only from its input's broker was not replaced, which is fixed: [Y4](bug-Y4-worker-cut-from-its-input.md).
 In a simulated fleet of 100, a start, a grow, a shrink and a failover each took as long as before the fix, to a tenth of a second.

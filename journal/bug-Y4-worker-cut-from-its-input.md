@@ -1,6 +1,6 @@
 # Y4. A worker that alone cannot read its input keeps its ranges
 
-**Open.** Rank 3, outage. A worker that is cut from the broker that leads its input, but reaches those of its journal and its outputs, keeps its ranges, and they give no results until the cut is mended. Drain the worker that `status` names with "cannot read".
+**Fixed.** Rank 3, outage.
 
 ## How it showed
 It was found in an attack on [F8](bug-F8-work-for-a-worker-that-is-cut-off.md), in the simulator. After three minutes the worker still had its ranges beside four spares. No answer was wrong, and it caught up when the cut ended.
@@ -9,8 +9,10 @@ It was found in an attack on [F8](bug-F8-work-for-a-worker-that-is-cut-off.md), 
 The leader fences a worker that cannot commit or publish while the leader itself gets through. Nothing does the same for reads. A spare reads no input, so it cannot know that it would fare no better.
 
 ## Fix
-Nothing has been tried yet. A worker could name the partitions that it cannot read, as it names stuck outputs, and the leader could fence it if its own probes of them succeed.
-The worker must then go on probing them as a spare, as it does its disk, or it would get the same ranges back. Without the leader's probe, an input that is offline for all would cause one failover after another.
+A worker probes each input partition that it has failed to read, and reports those that it does not get through to. It goes on doing so after its term has ended (`UnreachedInputs`).
+While the leader's own probe of such a partition succeeds, that counts as a fault of the worker's, like a [full disk](bug-K43-sick-worker-keeps-its-ranges.md). So it is fenced after twenty failure timeouts if another worker is well, and is given no ranges until the cut is mended. `status` says why.
+
+It costs a failover, and adds a field to the report. An input that the leader cannot reach either counts as offline for all, and nobody is fenced. A spare that has never read the input cannot know that it is cut off too, and is then replaced in its turn, after a longer pause.
 
 ## Test
-`UnreachableInputTest`.
+`UnreachableInputTest.aWorkerThatAloneCannotReadItsInputGivesItsRangesToASpare` was an expected failure. It now also checks that there is just one failover. Its neighbour has an input that is offline for all.

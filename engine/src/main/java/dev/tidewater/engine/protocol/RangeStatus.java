@@ -105,6 +105,11 @@ public record RangeStatus(
         SETTLED
     }
 
+    /** Whether it has a problem, and its last read was not answered. */
+    public boolean mayFailToRead() {
+        return reading == Reading.UNKNOWN && problem.isPresent();
+    }
+
     public static RangeStatus waiting(Range range, Epoch epoch) {
         return new RangeStatus(range, epoch, Phase.WAITING, -1, 0, Optional.empty(), List.of(), 0, 0, Optional.empty());
     }

@@ -25,6 +25,7 @@ import java.util.Optional;
  * @param lostOutputs what outputs had acknowledged to this term and no longer have
  * @param fallbacks now and then, checkpoints with no spans whose outputs are published
  * @param unjournaledReceipts all of the term's once its journal is waived, since no closer will find them there
+ * @param unreachedInputs some that this process has failed to read, in this term or an earlier one, and still does not get through to
  */
 public record Report(
         @Field(1) Stance stance,
@@ -47,4 +48,5 @@ public record Report(
         @Field(71) Optional<String> fault,
         @Field(33) List<Receipt> lostOutputs,
         @Field(34) List<Checkpoint> fallbacks,
-        @Field(90) List<Receipt> unjournaledReceipts) {}
+        @Field(90) List<Receipt> unjournaledReceipts,
+        @Field(91) List<Partition> unreachedInputs) {}

@@ -31,6 +31,7 @@ final class Reports {
     private final Scrubber scrubber;
     private final Supplier<Stance> stance;
     private final Supplier<Optional<String>> diskFault;
+    private final UnreachedInputs unreachedInputs;
     private final FallbackOffers fallbacks;
     private final TroubleLog troubleLog = new TroubleLog();
 
@@ -42,7 +43,8 @@ final class Reports {
             StoreGuard guard,
             Scrubber scrubber,
             Supplier<Stance> stance,
-            Supplier<Optional<String>> diskFault) {
+            Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs) {
         this.workshop = workshop;
         this.facilities = workshop.facilities();
         this.ranges = ranges;
@@ -52,12 +54,17 @@ final class Reports {
         this.scrubber = scrubber;
         this.stance = stance;
         this.diskFault = diskFault;
+        this.unreachedInputs = unreachedInputs;
         this.fallbacks = new FallbackOffers(workshop, ranges);
     }
 
     Report forHeartbeat() {
         Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()), fallbacks.take());
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
+        report.ranges().stream()
+                .filter(RangeStatus::mayFailToRead)
+                .forEach(status -> unreachedInputs.onReadFailed(
+                        workshop.inputs().layout().locate(status.range().partition())));
         return report;
     }
 
@@ -106,7 +113,8 @@ final class Reports {
                         .or(() -> Optional.of("it cannot reach the store").filter(_ -> guard.isUnreachable())),
                 committer.lostOutputs(),
                 stored,
-                committer.unjournaledReceipts());
+                committer.unjournaledReceipts(),
+                unreachedInputs.partitions());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

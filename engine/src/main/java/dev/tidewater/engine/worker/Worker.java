@@ -43,6 +43,7 @@ public final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
     private final DiskWatch diskWatch;
+    private final UnreachedInputs unreachedInputs;
     private final Ports ports;
     private final Settings settings;
     private final Topics topics;
@@ -71,6 +72,7 @@ public final class Worker {
             List<Address> controllers,
             Runnable onDismissed) {
         this.diskWatch = new DiskWatch(ports, settings);
+        this.unreachedInputs = new UnreachedInputs(ports, settings);
         this.ports = ports.withDisk(diskWatch);
         this.settings = settings;
         this.topics = new Topics(jobName);
@@ -269,6 +271,7 @@ public final class Worker {
                         assignment,
                         Worker.this::stance,
                         diskWatch::fault,
+                        unreachedInputs,
                         () -> onGranted.run(),
                         ending -> {
                             life.end();

@@ -110,6 +110,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
@@ -176,7 +177,8 @@ final class WorkerTerm implements Exchange.Handler {
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault);
+        this.reports = new Reports(
+                workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault, unreachedInputs);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -193,6 +195,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
@@ -208,6 +211,7 @@ final class WorkerTerm implements Exchange.Handler {
                 first,
                 stance,
                 diskFault,
+                unreachedInputs,
                 onGranted,
                 onEnded);
         exchange.handleWith(term);

@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -26,6 +25,7 @@ class UnreachableInputTest extends StagedJob {
         cluster.tap(this::tapped);
         startAndServeEveryKey();
 
+        long newestBefore = newestTerm(operator.status().orElseThrow());
         cutOff = operator.status().orElseThrow().workers().stream()
                 .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
                 .findFirst()
@@ -37,11 +37,36 @@ class UnreachableInputTest extends StagedJob {
             world.timeline().runFor(60 * SECONDS);
         }
         Optional<String> missing = exactlyOnce.missing();
+        JobStatus duringTheCut = operator.status().orElseThrow();
         cutOff = "";
         serveEveryKey();
 
-        KnownBug.expectFailure(
-                "Y4", "Expecting an empty", () -> assertThat(missing).isEmpty());
+        assertThat(missing).isEmpty();
+        assertThat(duringTheCut.problems())
+                .anyMatch(problem -> problem.contains("is given no ranges, since it cannot reach the broker of"));
+        assertThat(newestTerm(duringTheCut)).isEqualTo(newestBefore + 1);
+        world.timeline().runFor(10 * SECONDS);
+        assertThat(operator.status().orElseThrow().problems()).isEmpty();
+    }
+
+    @Test
+    void anInputThatIsOfflineForAllCostsNoWorkerItsRanges() {
+        startAndServeEveryKey();
+        long newestBefore = newestTerm(operator.status().orElseThrow());
+
+        Runnable bringBack = cluster.kafka().takeOffline(Ledger.INPUT);
+        world.timeline().runFor(180 * SECONDS);
+        bringBack.run();
+        serveEveryKey();
+
+        assertThat(newestTerm(operator.status().orElseThrow())).isEqualTo(newestBefore);
+    }
+
+    private static long newestTerm(JobStatus status) {
+        return status.workers().stream()
+                .mapToLong(worker -> worker.term().number())
+                .max()
+                .orElseThrow();
     }
 
     @SuppressWarnings("unchecked")

@@ -6,6 +6,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Reachability;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
@@ -55,6 +56,9 @@ public final class Roster {
         /** When it last began, or ceased, to report a fault of its own. */
         long faultChangedNanos;
 
+        /** What its last report showed to be wrong with it, and not with Kafka. */
+        Optional<String> fault = Optional.empty();
+
         private long firstHeardNanos = Long.MAX_VALUE;
         private long serial;
         /** When it would have been silent for too long, had it not said that it is busy. */
@@ -69,10 +73,15 @@ public final class Roster {
     }
 
     private final LeaderContext context;
+    private final Reachability inputs;
     private final Map<Term, Presence> presences = new HashMap<>();
 
     public Roster(LeaderContext context) {
         this.context = context;
+        this.inputs = new Reachability(
+                context.ports().loop(),
+                context.settings().failureTimeout(),
+                context.ports().log()::estimateExtent);
     }
 
     Presence of(Term term) {
@@ -112,10 +121,11 @@ public final class Roster {
         }
         presence.serial = heartbeat.serial();
         presence.reportedVersion = heartbeat.version();
-        if (presence.report.flatMap(Report::fault).isPresent()
-                != heartbeat.report().fault().isPresent()) {
+        Optional<String> fault = faultIn(heartbeat.report());
+        if (presence.fault.isPresent() != fault.isPresent()) {
             presence.faultChangedNanos = context.nanos();
         }
+        presence.fault = fault;
         presence.firstHeardNanos = Math.min(presence.firstHeardNanos, context.nanos());
         presence.report = Optional.of(heartbeat.report());
         // What it says to a new leader at first is about the time before.
@@ -125,6 +135,15 @@ public final class Roster {
         presence.reportDeadlineNanos = Long.MAX_VALUE;
         presence.disconnects = 0;
         return true;
+    }
+
+    /** An input that this leader cannot reach either is no fault of the worker's. */
+    private Optional<String> faultIn(Report report) {
+        return report.fault()
+                .or(() -> report.unreachedInputs().stream()
+                        .filter(inputs::reaches)
+                        .findFirst()
+                        .map(input -> "it cannot reach the broker of " + input + ", which the controller can"));
     }
 
     /**
@@ -160,14 +179,14 @@ public final class Roster {
         return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
     }
 
-    /** Whether it has shown that it can commit, hears the leader, and has no trouble with its store or its disk. */
+    /** Whether it has shown that it can commit, hears the leader, and has no trouble with its store, its disk or the way to an input. */
     public boolean isFit(Term term) {
         return isResponsive(term)
                 && !of(term).unanswered
                 && reportOf(term)
                         .filter(report -> report.counters().commits() > 0 && !isStalled(report))
                         .filter(report ->
-                                report.fault().isEmpty() && !report.store().wrong())
+                                of(term).fault.isEmpty() && !report.store().wrong())
                         .isPresent();
     }
 

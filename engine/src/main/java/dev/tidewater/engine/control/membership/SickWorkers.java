@@ -5,6 +5,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.Wait;
@@ -16,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /**
- * Replaces an active worker whose own store or disk has failed for some time, while another worker's has not. It is fenced and not
+ * Replaces an active worker whose own store, disk or way to an input has failed for some time, while another worker's has not. It is fenced and not
  * drained, since a drained worker exits, and this one is of use again once its fault has gone.
  */
 final class SickWorkers {
@@ -88,10 +89,19 @@ final class SickWorkers {
 
     /** Workers that have their own load take on more only if its ranges would otherwise stand still. */
     private boolean canBeRelieved(Member sick, List<Member> alive) {
-        boolean isHeldUp = roster.reportOf(sick.term()).stream()
+        boolean failsToRead = roster.reportOf(sick.term()).stream()
+                .filter(report -> !report.unreachedInputs().isEmpty())
                 .flatMap(report -> report.ranges().stream())
-                .flatMap(range -> range.waitsFor().stream())
-                .anyMatch(WAITS_FOR_FILES::contains);
+                .anyMatch(RangeStatus::mayFailToRead);
+        if (!failsToRead && roster.reportOf(sick.term()).flatMap(Report::fault).isEmpty()) {
+            // Its ranges of the input that it cannot reach have moved.
+            return false;
+        }
+        boolean isHeldUp = failsToRead
+                || roster.reportOf(sick.term()).stream()
+                        .flatMap(report -> report.ranges().stream())
+                        .flatMap(range -> range.waitsFor().stream())
+                        .anyMatch(WAITS_FOR_FILES::contains);
         return alive.stream()
                 .filter(other -> other.role() == Role.SPARE || (isHeldUp && other.role() == Role.ACTIVE))
                 .filter(other -> !state.isDismissed(other) && !state.isOutdated(other))
@@ -100,7 +110,7 @@ final class SickWorkers {
     }
 
     private Optional<String> faultOf(Term term) {
-        return roster.reportOf(term).filter(_ -> roster.isResponsive(term)).flatMap(Report::fault);
+        return roster.reportOf(term).filter(_ -> roster.isResponsive(term)).flatMap(_ -> roster.of(term).fault);
     }
 
     /** Whether it has been as sick, or as well, as it is now for long enough. */
