@@ -1,11 +1,13 @@
 package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.wire.WireFormat;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -16,6 +18,9 @@ import java.util.function.Predicate;
  * <p>A record counts if no fence lies before it. When it lands at the offset after the previous one, nothing does. When
  * there is a gap, the gap is read back. If that shows a fence, or cannot be read any more, the writer stops for good:
  * stopping is always safe, because whoever fenced it reads the log to learn what counted.
+ *
+ * <p>If the log has lost its tail, a fence can lie at an offset that the writer had filled, and leave no gap. So a writer that has been
+ * silent for long enough for all that to happen can also {@linkplain #findLastAfter look for its own last record}.
  */
 public final class FencedAppender<T> {
     private final Ports ports;
@@ -24,6 +29,18 @@ public final class FencedAppender<T> {
     private final Predicate<T> isFence;
     private final Runnable onFenced;
     private final Backoff backoff;
+    private Predicate<T> isLastCounted = _ -> true;
+    private Optional<Duration> longSilence = Optional.empty();
+
+    /** When the copy of the last record that counted was sent, which is before it was written. */
+    private Optional<Moment> lastSent = Optional.empty();
+
+    private Moment sent;
+    private long lastFlightNanos;
+
+    /** The shorter of the last two, since a pause makes only one of them long. */
+    private long usualFlightNanos;
+
     private long expectedOffset;
     private boolean busy;
     private long busySinceNanos;
@@ -46,6 +63,13 @@ public final class FencedAppender<T> {
         this.isFence = isFence;
         this.onFenced = onFenced;
         this.backoff = new Backoff(ports.loop());
+        this.sent = Moment.now(ports.loop());
+    }
+
+    /** Has a record count after this long a silence only if the one that counted before it is still in its place. */
+    public void findLastAfter(Duration silence, Predicate<T> isLast) {
+        longSilence = Optional.of(silence);
+        isLastCounted = isLast;
     }
 
     /** The next record will be at this offset or after it. */
@@ -106,9 +130,11 @@ public final class FencedAppender<T> {
     }
 
     private void send(byte[] record) {
+        sent = Moment.now(ports.loop());
         ports.log().append(partition, record, result -> {
             switch (result) {
                 case Result<Long> _ when waived -> {}
+                case Result.Ok<Long>(Long offset) when offset >= expectedOffset && hasBeenSilent() -> findLast(offset);
                 case Result.Ok<Long>(Long offset) when offset == expectedOffset -> counted(offset);
                 case Result.Ok<Long>(Long offset)
                 when offset < expectedOffset -> {
@@ -124,6 +150,56 @@ public final class FencedAppender<T> {
                     ports.witness().saw(Rare.APPEND_RESENT);
                     logLost = failed.fault() == Result.Fault.RECREATED || failed.fault() == Result.Fault.REFUSED;
                     backoff.retry(failed.detail(), () -> send(record));
+                }
+            }
+        });
+    }
+
+    /** A slow log is no silence, and a read for each record would make it twice as slow. */
+    private boolean hasBeenSilent() {
+        return longSilence.isPresent()
+                && lastSent.filter(last ->
+                                sent.mayBeLaterThan(last, longSilence.get().toNanos() + 2 * usualFlightNanos))
+                        .isPresent();
+    }
+
+    private void findLast(long ownOffset) {
+        LogScan.start(ports, partition, format, expectedOffset - 1, new LogScan.Visitor<>() {
+            @Override
+            public boolean onRecord(long offset, T found) {
+                if (waived) {
+                    return false;
+                }
+                if (offset < expectedOffset && isLastCounted.test(found)) {
+                    goOn();
+                } else if (isFence.test(found)) {
+                    fenced();
+                } else {
+                    logLost = true;
+                    readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
+                            + " than this writer's, so Kafka has lost records that it had acknowledged");
+                }
+                return false;
+            }
+
+            @Override
+            public void onTrouble(String detail) {
+                readBackProblem = Optional.of(detail);
+            }
+
+            /** A stranger's trimming must not cost a writer its memory, which may then be the last copy of the state. */
+            @Override
+            public void onTrimmed() {
+                if (!waived) {
+                    goOn();
+                }
+            }
+
+            private void goOn() {
+                if (ownOffset == expectedOffset) {
+                    counted(ownOffset);
+                } else {
+                    readBack(ownOffset);
                 }
             }
         });
@@ -167,6 +243,10 @@ public final class FencedAppender<T> {
         logLost = false;
         backoff.succeeded();
         expectedOffset = offset + 1;
+        lastSent = Optional.of(sent);
+        long flightNanos = ports.loop().nanos() - sent.nanos();
+        usualFlightNanos = Math.min(lastFlightNanos, flightNanos);
+        lastFlightNanos = flightNanos;
         busy = false;
         onCounted.accept(offset);
     }

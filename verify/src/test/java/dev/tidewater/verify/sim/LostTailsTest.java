@@ -15,7 +15,9 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -334,6 +336,29 @@ class LostTailsTest extends StagedCounts {
 
         assertReported(LOST_COMMITS_FOUND_LATE);
         KnownBug.expectFailure("E6", "[1L, 2L, 3L, 3L]", () -> assertRight(3));
+    }
+
+    @Test
+    void aFenceThatTakesTheOffsetOfALostCommitStopsTheWorkerAllTheSame() {
+        Machine paused = workerBesideASpare();
+        Set<String> controllers =
+                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
+        world.weather().cut(Set.of(paused.host()), controllers);
+        world.weather().cut(controllers, Set.of(paused.host()));
+        List<Long> kept = commitAndHoldTheResult();
+        Runnable wake = paused.loop().pause();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(60);
+        assertRight(3);
+
+        send("key", "bad");
+        wake.run();
+        pass(30);
+
+        List<Entry> rejected = new ArrayList<>();
+        only(REJECTS).showRecords((_, entry) -> rejected.add(entry));
+        assertThat(rejected).hasSize(1);
     }
 
     @Test

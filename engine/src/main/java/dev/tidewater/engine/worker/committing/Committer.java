@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 
 /** Commits all of a term's ranges with one append, one commit at a time, and publishes each commit's outputs after it. */
 public final class Committer {
+    /** An idle term commits every two. A journal takes longer than this to lose its leader, get one that lacks its tail, and take a fence. */
+    private static final int TIMEOUTS_OF_LONG_SILENCE = 3;
+
     /** Processing waits when this many full commits' worth of outputs are unpublished. */
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
@@ -115,6 +118,11 @@ public final class Committer {
                 admission.startOffset(),
                 new JournalRecord.Fence(admission.term())::equals,
                 onFenced);
+        journal.findLastAfter(
+                settings.failureTimeout().multipliedBy(TIMEOUTS_OF_LONG_SILENCE),
+                record -> record instanceof Commit commit
+                        && commit.term().equals(admission.term())
+                        && commit.number() == counted);
         this.outputs = OutputWatch.start(
                 facilities.ports(),
                 draft.writtenTopics(),

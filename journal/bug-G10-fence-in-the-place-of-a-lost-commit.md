@@ -1,0 +1,19 @@
+# G10. A worker missed a fence that lay at the offset of a lost commit
+
+**Fixed.** Rank 2, wrong answer.
+
+## How it showed
+It was found by reading, while fixing [E6](bug-E6-lost-commits-results-arrive-late.md), and then staged in the simulator. A worker was paused and cut off from the controllers, and its journal lost its last commit.
+A spare took its range. When the worker woke, it went on committing beside that spare, and both published the same dead letter.
+
+## Cause
+A commit counts if it lands at the offset after the last one, since no fence can then lie between them. The journal had lost one record and taken one fence, so the next commit landed just there.
+
+## Fix
+If a commit is sent more than three failure timeouts after the one before it, plus twice what a commit usually takes, the worker reads that one back before the new one counts. If it finds the fence there, it stops. If it finds anything else, it is blocked, as when a commit lands too low.
+
+It costs one read of the journal after a pause or an outage. A first version did not allow for slow commits, and read after each of them, with which `SlowKafkaTest` never caught up. It takes for granted that a partition cannot lose its leader, get another that lacks its tail, and take a fence within that time.
+Kafka needs 9 s by default just to miss a broker. A place that has been trimmed shows nothing, and the commit then counts as before.
+
+## Test
+`LostTailsTest.aFenceThatTakesTheOffsetOfALostCommitStopsTheWorkerAllTheSame` had the dead letter twice without the fix. [The model](../verify/model/tails.pml) fails without `findOwnLastCommit`.

@@ -1,0 +1,101 @@
+// A journal loses its last commits, whose results are published or on their way, and then the term is fenced.
+
+mtype = {
+    askTheOutput,      // without it: noRepeat
+    awaitLastBatches,  // without it: noRepeat
+    findOwnLastCommit, // without it: noRepeat
+    askAgain           // without it: neverSilent
+}
+
+#define COMMITS 4
+#define FAULTS 4
+#define FENCE 255
+#include "common.h"
+
+bool noRepeat = true, neverSilent = true, finishes = true;
+
+// Each record is a commit's number or the fence, with the leader epoch under which it was written.
+byte record[COMMITS + 1], epochAt[COMMITS + 1], length, epoch;
+
+// Every commit has one result. Those after the output's, up to sent, are on their way.
+byte counted, expected, sent, output;
+bool working = true, dead;
+
+// Whether a batch has outlived its process. Its repeat can only be reported.
+bool stray;
+
+// The closer. It has found so many commits before its fence.
+byte kept;
+bool fenced, mustWait, ended, reported, finished;
+
+// An ended term's successor publishes again all that came after the commits that were kept.
+inline check() {
+    promise(noRepeat, !ended || output <= kept || stray);
+    promise(neverSilent, !finished || output <= kept || reported)
+}
+
+#define followsOwnCommit (counted == 0 || record[expected - 1] == counted || !has(findOwnLastCommit))
+
+active proctype worker() {
+end:
+    do
+    :: d_step { working && counted < COMMITS ->
+        record[length] = counted + 1;
+        epochAt[length] = epoch;
+        if
+        :: length == expected && followsOwnCommit -> counted++; expected++; sent = counted
+        :: else -> working = false
+        fi;
+        length++
+    }
+    :: d_step { !dead && faults > 0 -> faults--; dead = true; working = false; sent = output }
+    :: d_step { !dead && faults > 0 && sent > output -> faults--; dead = true; working = false; stray = true }
+    od
+}
+
+active proctype brokers() {
+    byte left;
+end:
+    do
+    :: d_step { sent > output -> output++; check() }
+    // A clean election.
+    :: d_step { faults > 0 && !fenced -> faults--; epoch++ }
+    // A time with no leader, and then one that lacks the tail. The first commit was reported, so its loss would show.
+    :: atomic { faults > 0 && !fenced && length > 1 ->
+        faults--;
+        select (left : 1 .. length - 1);
+        length = left;
+        left = 0;
+        epoch = epoch + 2
+    }
+    od
+}
+
+active proctype controller() {
+end:
+    length > 0;
+    d_step {
+        do
+        :: kept < length && record[kept] == kept + 1 -> kept++
+        :: else -> break
+        od;
+        // A gap in the numbers shows the loss by itself.
+        reported = kept < length;
+        mustWait = epoch - epochAt[kept - 1] > 1 && has(awaitLastBatches);
+        record[length] = FENCE;
+        length++;
+        fenced = true
+    }
+    if
+    :: !mustWait || dead
+    // The stamps have grown too old.
+    :: d_step { mustWait -> sent = output }
+    fi;
+    d_step { reported = reported || (output > kept && has(askTheOutput)); ended = !reported; check() }
+    // The stamps have grown too old, whether or not it had waited for that.
+    d_step { sent = output; reported = reported || (output > kept && has(askAgain)); finished = true; check() }
+}
+
+init {
+    timeout -> promise(finishes, finished || length == 0)
+}
