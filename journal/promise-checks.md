@@ -49,7 +49,7 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `047e970f` | 9322 | `empty-voter` | Passed. |
 | `047e970f` | 9323 | `forgotten-after-a-cut` | Passed. |
 | `047e970f` | 9324 | `forgotten-producer` | Passed. |
-| `047e970f` | 9325 | `frozen-through-replace` | **Incomplete.** The trap missed, since no worker was given the partition of the new journal that it waited on. In those 400 s the brokers used four cores, which the trap's polling may or may not explain. |
+| `047e970f` | 9325 | `frozen-through-replace` | **Incomplete.** The trap missed, since no worker was given the partition of the new journal that it waited on. In those 400 s the brokers used four cores, which is unexplained. The same steps on one broker, with the counting job at 500 events a second, showed no node spinning: the broker used 23% of a core and loopback carried 1,997 packets a second after the replacement, against 20% and 2,003 before the deletion. Polling as the trap does added 11%. |
 | with the last fix of K3 | 4801 | `trials=wrong-clock-at-start` | Passed, with `RATE=200` on three cores, 21,304 events and both wrong clocks. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.

@@ -275,13 +275,14 @@ class LostTailsTest extends StagedCounts {
         cutJournalsBackTo(kept);
         electInEveryJournal();
         pass(15);
-        assertThat(problems()).anyMatch(problem -> problem.contains(AWAITED_BATCHES));
+        List<String> duringThePause = problems();
 
         wake.run();
         heldBatches.getFirst().call();
         pass(120);
 
         assertBlockedUntilAccepted();
+        assertThat(duringThePause).anyMatch(problem -> problem.contains(AWAITED_BATCHES));
     }
 
     @Test
@@ -305,6 +306,9 @@ class LostTailsTest extends StagedCounts {
     @Test
     void aLostCommitThatItsWorkerHadReportedIsALossWhateverTheOutputsSay() throws Exception {
         Machine paused = workerBesideASpare();
+        // This commit restates, so the next is no recovery point.
+        send("key", "fill");
+        world.timeline().runFor(Timeline.SECONDS / 5);
         List<Long> kept = commitAndHoldTheResult();
         world.timeline().runFor(Timeline.SECONDS / 3);
         Runnable wake = paused.loop().pause();

@@ -52,7 +52,7 @@ public final class ClosingTerms {
                 context.ports().log()::extent);
         this.shared = new TermCloser.Shared(
                 new SharedBudget(),
-                new ExcessSearches(context.ports().log()),
+                new ExcessSearches(context.ports()),
                 ends -> ends.stream().limit(MOST_UNLOGGED - unlogged.size()).forEach(unlogged::add));
     }
 

@@ -52,7 +52,7 @@ public final class LostTails implements ReceiptWatch.Holder {
     public LostTails(LeaderContext context, ClosingTerms closingTerms) {
         this.context = context;
         this.closingTerms = closingTerms;
-        this.searches = new ExcessSearches(context.ports().log());
+        this.searches = new ExcessSearches(context.ports());
         this.lifetimes = new StampLifetimes(context.ports().log());
     }
 
