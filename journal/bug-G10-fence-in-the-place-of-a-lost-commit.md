@@ -13,7 +13,7 @@ A commit counts if it lands at the offset after the last one, since no fence can
 If a commit is sent more than three failure timeouts after the one before it, plus twice what a commit usually takes, the worker reads that one back before the new one counts. If it finds the fence there, it stops. If it finds anything else, it is blocked, as when a commit lands too low.
 
 It costs one read of the journal after a pause or an outage. A first version did not allow for slow commits, and read after each of them, with which `SlowKafkaTest` never caught up. It takes for granted that a partition cannot lose its leader, get another that lacks its tail, and take a fence within that time.
-Kafka needs 9 s by default just to miss a broker. A place that has been trimmed shows nothing, and the commit then counts as before.
+Kafka needs 9 s by default just to miss a broker. A place that a stranger has trimmed shows nothing, and the commit then counts as before. The controller always leaves a partition its last record.
 
 ## Test
 `LostTailsTest.aFenceThatTakesTheOffsetOfALostCommitStopsTheWorkerAllTheSame` had the dead letter twice without the fix. [The model](../verify/model/tails.pml) fails without `findOwnLastCommit`.
