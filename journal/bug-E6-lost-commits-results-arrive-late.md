@@ -29,3 +29,5 @@ The old producer cannot be fenced in the output instead. A batch with a higher p
 ## Test
 `LostTailsTest.aPausedWorkersLostResultIsWaitedForAndNotDoubled` and `aLostCommitThatItsWorkerHadReportedIsALossWhateverTheOutputsSay` had the count 3 twice without the fix. `aLostCommitsResultThatArrivesAfterTheCheckIsNotDoubledInSilence`, which first showed the bug, now finds the report.
 Their neighbours show that sound jobs do not wait. `aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled` is expected to fail, and checks that the repeat is reported.
+
+On real processes, a lone Kafka 4.4 broker that was killed and started again took the journal from leader epoch 0 to 2. The failover of a frozen worker then waited, and `status` named 602 s. Five seconds after that worker was killed the job was healthy, with 3,000 of 3,000 results.
