@@ -1,16 +1,24 @@
 # K65. The simulator's seed 10611728 does not catch up within its minute
 
-**Open.** Rank 3, broken promise. A range that writes far more than its worker's cache can hold catches up slowly, so that the simulator's seed 10611728, with 2 KB of cache, misses its minute. Leave `cache-bytes` at its default.
+**Fixed.** Rank 3, broken promise.
 
 ## How it showed
-At `6bfbb9f`, `./tidewater simulate --seed 10611728` ends with "P5: waiting for the job to catch up: a range is not at rest", with a lag of 565. An earlier build needed 58.8 s of the 60. A later one still misses it, with a lag of 30, while its range waits for memory and keeps committing. No answer was wrong.
-The same minute can hide a stall of 30 s in other seeds, since the simulator does not bound the wait of a single result.
+At `6bfbb9f`, `./tidewater simulate --seed 10611728` ends with "P5: waiting for the job to catch up: a range is not at rest", with a lag of 565. An earlier build needed 58.8 s of the 60. A later one missed it with a lag of 30, while its range waited for memory and kept committing. No answer was wrong.
+The same minute could hide a stall of 30 s in other seeds.
 
 ## Cause
-[A range can write only twice its cache in the time of one flush](overlapping-flushes.md). We did not find which commit pushed the seed over.
+[A range could write only twice its cache in the time of one flush](overlapping-flushes.md). We did not find which commit pushed the seed over.
 
 ## Fix
-Nothing has been tried yet. Free pages once their run is on the local disk. Also bound the longest wait of a result in the simulator.
+A range whose cache is full now **spills**: it writes the commits that count to a run on its own disk, and their pages can leave memory at once. A spill is only for reading. It is never uploaded or restated, and the next snapshot takes its place.
+So the store's speed no longer limits a range by its cache, but only by `snapshot-journal-bytes`, as it does every range.
+
+The seed's own course changes with any change to the engine, so we also ran its scenario with no rescales and a flood of 9,000 events, half as many again as the simulator sends. Before, none of 8 runs caught up within the minute.
+Now all 8 do, in 49 to 56 s. That is about 175 events a second, where the seed had 105, and needs 110.
+
+The simulator's ledger job now also fails if no range moves for 30 s while it is catching up. It excuses only a publisher that says that it is waiting out earlier requests.
+
+What it cost: while the cache is full, commits are written to the disk twice, and a miss looks in up to 32 more runs. If the disk damages a spill, reads of those keys wait for the snapshot, which begins at once.
 
 ## Test
-`LateSeedTest` runs the seed, and is allowed to fail in this way only. It is not required to fail, because any change to the engine's timing gives the seed another course, and so may hide the bug without mending it.
+`WriteBacklogTest.aFullCacheDoesNotWaitForTheStore` writes ten times the cache with the store cut off. `LateSeedTest` may no longer fail. The planted bug `read-past-a-spill` drops spills too early.

@@ -17,6 +17,9 @@ The journal now stays enough to rebuild every run that no leader has seen.
 - If three listings in a row lack a newer run, and the range's owner has no copy, that owner restates the way back as its lineage and ends its term. The failover replays the journal, about two snapshots' worth at a time.
   It does not if the way back has itself lost a run or been trimmed, since the stray run may still be copied back.
 
+Going back calls no function and publishes nothing again: the offset stays, and only the way to the same state changes.
+A way back has at most 256 spans of its own epoch, which is about 7 KB. Beyond that they are joined in pairs, so after some 8 GB of one range's journal with no leader, a replay holds more in memory at a time.
+
 No upload waits for a leader, so a job runs on without one, and no failover waits for the store.
 
 | other option | why not |
@@ -32,4 +35,5 @@ Two things also take a second fault. A journal that is lost or trimmed by hand t
 
 ## Test
 `StoredStateTest.aReplicaThatIsMountedUnderARunningWorkerCostsNoState` was expected to fail, and passes. Two tests beside it have forty snapshots go astray and a leader hear of them, and a journal that has been trimmed.
+`LineageTest` has the bound on spans, and late news of a listing. With a patch that made every new epoch start from its way back, 200 seeds of the ledger job gave right answers.
 In every simulated seed `TwinChecker` checks that the store and the journal have all that each way back needs.

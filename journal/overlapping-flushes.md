@@ -35,9 +35,9 @@ The second minute is gone, so `ProgressChecker` allows the plain minute of `v0.1
 | other option | why not |
 | --- | --- |
 | no overlap: commit at once when held back, and flush only when all of it counts | On 20 of the slowest seeds it took the median from 58 to 44 s, where overlapping reached 40. It saves nothing when a flush takes much longer than a commit. |
-| free pages once their run is on the local disk, before the upload | Not built. It should gain the most, but reads would depend on files that the store does not have, and that can be damaged. |
+| free pages once their run is on the local disk, before the upload | Built later, as [spills](bug-K65-seed-10611728.md). Reads then depend on files that the store does not have, and that can be damaged. |
 
 ## What is left
-A range can still write only twice its cache in the time of one flush, so a few seeds in ten million may still be late. When this landed, 10611728 took 58.8 s,
-and any change to the engine can push it over. The other two seeds now take about 10 s, but that is luck: their runs take another course.
+A range could still write only twice its cache in the time of one flush. When this landed, 10611728 took 58.8 s,
+and a later change pushed it over, which was [K65](bug-K65-seed-10611728.md). The other two seeds now take about 10 s, but that is luck: their runs take another course.
 None of this has been measured on real processes.

@@ -34,6 +34,8 @@ public final class Lineage {
      */
     public record Change(long commit, long seekOffset, long journalBytes, long nanos, byte[] groups) {}
 
+    private record Spill(List<Layer> runs, long throughCommit) {}
+
     private final Epoch epoch;
     private final Slice slice;
     private final Admission admission;
@@ -49,6 +51,9 @@ public final class Lineage {
 
     /** Of a frozen epoch, which saves nothing: the oldest inherited spans as local runs, while the others have yet to be folded. */
     private List<Layer> foldedFirst = List.of();
+
+    /** Some of the recent commits as local runs, newest first. The oldest may repeat what a snapshot has. */
+    private final Deque<Spill> spills = new ArrayDeque<>();
 
     private List<Layer> readable = List.of();
     private List<Layer> readableState = List.of();
@@ -195,7 +200,9 @@ public final class Lineage {
     }
 
     public long bytes() {
-        return recentBytes + readable.stream().mapToLong(Layer::bytes).sum();
+        return recentBytes
+                + (folded == null ? layers : stack(folded, layers))
+                        .stream().mapToLong(Layer::bytes).sum();
     }
 
     public void add(Change change) {
@@ -214,6 +221,7 @@ public final class Lineage {
 
     public void close() {
         freeze();
+        spills.clear();
         update(null, List.of());
         releaseFoldedFirst();
     }
@@ -253,7 +261,24 @@ public final class Lineage {
         update(List.of(), stack(runs, layers));
     }
 
+    int spillCount() {
+        return spills.size();
+    }
+
+    /** No store has these, so a read must hold them until it ends. */
+    public List<Layer> spilledRuns() {
+        return spills.isEmpty()
+                ? List.of()
+                : spills.stream().flatMap(spill -> spill.runs().stream()).toList();
+    }
+
+    void spilled(List<Layer> runs, long throughCommit) {
+        spills.addFirst(new Spill(runs, throughCommit));
+        update(folded, layers);
+    }
+
     void snapshotSaved(List<Layer> runs, long throughCommit) {
+        spills.removeIf(spill -> spill.throughCommit() <= throughCommit);
         List<Change> saved = new ArrayList<>();
         while (!recent.isEmpty() && recent.getFirst().commit() <= throughCommit) {
             saved.add(recent.removeFirst());
@@ -325,7 +350,7 @@ public final class Lineage {
                         .filter(layer -> layer.run().family() == family)
                         .toList())
                 .toList();
-        readable = newFolded == null ? newLayers : stack(newFolded, newLayers);
+        readable = stack(spilledRuns(), newFolded == null ? newLayers : stack(newFolded, newLayers));
         readableState = readable.stream()
                 .filter(layer -> layer.run().family() != Family.WORKING_SET)
                 .toList();

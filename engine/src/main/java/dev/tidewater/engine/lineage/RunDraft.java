@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -100,6 +101,19 @@ final class RunDraft {
                 case Result.Failed<List<Layer>> failed -> fail(failed.detail());
             }
         });
+    }
+
+    /** Only writes. The action is given the runs, unless that failed, and what settles the draft. */
+    void writeLocally(Recipe recipe, BiConsumer<Optional<List<Layer>>, Runnable> then) {
+        ports.tasks()
+                .submit(
+                        kind,
+                        () -> writeAll(recipe),
+                        result -> then.accept(
+                                result instanceof Result.Ok<List<Layer>>(List<Layer> layers)
+                                        ? Optional.of(layers)
+                                        : Optional.empty(),
+                                settle));
     }
 
     private List<Layer> writeAll(Recipe recipe) throws IOException {

@@ -8,16 +8,20 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.run.RunFiles;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /** The runs on one term's disk. It names new ones, and deletes each file when nothing holds it any more. */
@@ -164,6 +168,12 @@ public final class RunShelf {
     void discard(String name) throws IOException {
         files.forget(name);
         disk.delete(name);
+    }
+
+    /** @see RunDraft#writeLocally */
+    void spill(RunDraft.Recipe recipe, BiConsumer<Optional<List<Layer>>, Runnable> then) {
+        draft(Family.ofState(), Tasks.Kind.RECOVERY, new Backoff(ports.loop()), () -> false)
+                .writeLocally(recipe, then);
     }
 
     RunDraft draft(Set<Family> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Upkeep {
     /** Hears that the lineage has changed, so that the next commit can say so. */
     public interface Listener {
+        /** Reads now find all commits up to this one in runs. */
         void onSnapshot(long throughCommit);
 
         void onLineageChanged();
@@ -59,6 +60,7 @@ public final class Upkeep {
     private final Listener listener;
     private final Backoff snapshotBackoff;
     private final List<Merges> merges;
+    private final Spills spills;
 
     /** Oldest first. They join the lineage in this order, in whichever they are uploaded. */
     private final Deque<Flush> flushes = new ArrayDeque<>();
@@ -76,6 +78,10 @@ public final class Upkeep {
         this.tally = tally;
         this.listener = listener;
         this.snapshotBackoff = new Backoff(ports.loop());
+        this.spills = new Spills(lineage, shelf, throughCommit -> {
+            ports.witness().saw(Rare.COMMITS_SPILLED);
+            listener.onSnapshot(throughCommit);
+        });
         this.merges = Family.ofState().stream()
                 .map(family -> new Merges(family, ports.loop(), settings, lineage, shelf, () -> frozen, () -> {
                     tally.merges++;
@@ -164,7 +170,9 @@ public final class Upkeep {
                 || oldest.commit() > countedCommit) {
             return false;
         }
-        if (!early && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
+        if (!early
+                && lineage.spillCount() == 0
+                && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
             if (ports.loop().nanos() - oldest.nanos() < settings.snapshotAge().toNanos()) {
                 return false;
             }
@@ -178,6 +186,15 @@ public final class Upkeep {
         return isSnapshotting()
                 && flushes.size() < MOST_FLUSHES
                 && snapshot(flushes.getLast().throughCommit, countedCommit, Tasks.Kind.RECOVERY);
+    }
+
+    public int runningSpills() {
+        return spills.writing();
+    }
+
+    /** Lets the pages of the commits that count leave memory as soon as the disk has them. */
+    public void spill(long countedCommit) {
+        spills.start(countedCommit);
     }
 
     /** Replaces the lineage's working set, or with no sections drops it. The sections must hold only writes that count. */
@@ -228,11 +245,13 @@ public final class Upkeep {
     public void freeze() {
         frozen = true;
         lineage.freeze();
+        spills.stop();
     }
 
     public void close() {
         frozen = true;
         closed = true;
+        spills.stop();
     }
 
     private boolean snapshot(long afterCommit, long throughCommit, Tasks.Kind kind) {

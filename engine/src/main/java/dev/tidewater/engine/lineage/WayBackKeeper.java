@@ -3,6 +3,7 @@ package dev.tidewater.engine.lineage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.checkpoint.WayBack;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
@@ -19,14 +20,15 @@ final class WayBackKeeper {
     /** So many spans are kept apart however small they are, so that each can be let go of as soon as its runs are seen. */
     private static final int SEPARATE_SPANS = 4;
 
-    /** Spans get longer as they get many, since every restatement has them all. */
-    private static final int SPANS_PER_STEP = 256;
+    /** Every restatement has them all, so at this many of its own they are joined in pairs. */
+    private static final int MOST_SPANS = 256;
 
     private final RunShelf shelf;
     private final TopicId journalId;
     private final List<Span> spans = new ArrayList<>();
     private @Nullable List<Layer> seen;
     private long lastSpanBytes;
+    private int halvings;
     private long version;
     private long seenVersion = -1;
     private long settledBelow;
@@ -65,12 +67,24 @@ final class WayBackKeeper {
         beforeChange(present, List.of());
         if (spans.size() >= SEPARATE_SPANS
                 && spans.getLast().epoch().equals(own.epoch())
-                && lastSpanBytes + bytes <= shelf.snapshotBytes() * (1 + spans.size() / SPANS_PER_STEP)) {
+                && lastSpanBytes + bytes <= shelf.snapshotBytes() << halvings) {
             spans.add(spans.removeLast().extendedTo(own.lastCommit()));
             lastSpanBytes += bytes;
         } else {
             spans.add(own);
             lastSpanBytes = bytes;
+            halveIfMany(own.epoch());
+        }
+    }
+
+    private void halveIfMany(Epoch epoch) {
+        int inherited =
+                (int) spans.stream().filter(span -> !span.epoch().equals(epoch)).count();
+        if (spans.size() - inherited > MOST_SPANS) {
+            for (int i = inherited; i + 2 < spans.size(); i++) {
+                spans.set(i, spans.get(i).extendedTo(spans.remove(i + 1).lastCommit()));
+            }
+            halvings++;
         }
     }
 
@@ -82,6 +96,7 @@ final class WayBackKeeper {
             return false;
         }
         seenVersion = way.version();
+        halvings = 0;
         shelf.stopSparing(sparedFrom);
         if (seenVersion == version) {
             seen = null;

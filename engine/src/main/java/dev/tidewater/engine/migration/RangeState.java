@@ -244,7 +244,10 @@ public final class RangeState {
     /** @param first whether the cache had nothing of the key. If it had, it has the saved pages too. */
     private void readRuns(PageQuery query, boolean first, Consumer<List<Page>> then, Runnable again) {
         List<Layer> layers = first ? lineage.readableLayers() : lineage.readableState();
+        List<Layer> spilled = lineage.spilledRuns();
+        spilled.forEach(layer -> facilities.shelf().hold(layer.run().name()));
         facilities.runLoads().read(layers, query, result -> {
+            spilled.forEach(layer -> facilities.shelf().release(layer.run().name()));
             switch (result) {
                 case Result.Ok<List<Page>>(List<Page> pages) -> then.accept(pages);
                 case Result.Failed<List<Page>> failed -> {

@@ -167,7 +167,7 @@ public final class RangeCache {
 
     /** Says that loads will find the writes of all commits up to this one. */
     public void snapshotHolds(long commit) {
-        snapshotThrough = commit;
+        snapshotThrough = Math.max(snapshotThrough, commit);
         memory.onSnapshot();
         unflushedBytes = 0;
         unflushedBytesPassed = 0;

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Staggers a term's snapshots, and holds processing back when they cannot keep up with it. */
 final class Snapshots {
     private static final int MOST_AT_ONCE = 2;
+    private static final int MOST_SPILLS_AT_ONCE = 4;
 
     /** Flushing no more than this costs only round trips, so ranges that wait for their flushes need not take turns. */
     private static final int TINY_BYTES = 4096;
@@ -55,10 +56,26 @@ final class Snapshots {
                 journalBytesAtLastStart = facilities.tally().journalBytes;
             }
         }
+        if (facilities.memory().pressure() > 2) {
+            spill(open, countedCommit);
+        }
         // What waits behind a running snapshot would otherwise wait for two, and half the memory would do nothing.
         for (RangeState state : open) {
             if (running < mostAtOnce && pressure() > 2 && state.upkeep().overlapSnapshot(countedCommit)) {
                 running++;
+            }
+        }
+    }
+
+    /** A full cache need not wait for the store, as long as the journal's own limit has not been reached. */
+    private static void spill(List<RangeState> open, long countedCommit) {
+        int running =
+                open.stream().mapToInt(state -> state.upkeep().runningSpills()).sum();
+        for (RangeState state : open) {
+            if (running < MOST_SPILLS_AT_ONCE) {
+                running -= state.upkeep().runningSpills();
+                state.upkeep().spill(countedCommit);
+                running += state.upkeep().runningSpills();
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.tidewater.engine.lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
@@ -84,6 +85,45 @@ class LineageTest implements Tasks {
         assertThat(merges).as("merges begun").isPositive();
         assertThat(lineage.layers(Family.WORKING_SET)).isEmpty();
         assertThat(lineage.wantsWorkingSet()).isTrue();
+    }
+
+    @Test
+    void aWayBackStaysSmallAndWholeHoweverLongNoLeaderLooks() {
+        byte[] full = new byte[(int) Settings.DEFAULTS.snapshotJournalBytes()];
+        for (long commit = 1; commit <= 10_000; commit++) {
+            lineage.add(new Lineage.Change(commit, commit, 0, 0, full));
+            lineage.snapshotSaved(List.of(), commit);
+        }
+
+        assertThat(lineage.spansOfWayBack()).hasSizeBetween(128, 256);
+        long next = 1;
+        for (Span span : lineage.spansOfWayBack()) {
+            assertThat(span.firstCommit()).isEqualTo(next);
+            next = span.lastCommit() + 1;
+        }
+        assertThat(next).isEqualTo(10_001);
+    }
+
+    @Test
+    void lateNewsOfAListingNeverLengthensTheWayBack() {
+        Checkpoint first = snapshot(1, older);
+        Checkpoint second = snapshot(2, newer);
+        Checkpoint third = snapshot(3, layer("newest", Family.ENTRIES));
+
+        assertThat(lineage.onSeen(second)).isTrue();
+        assertThat(lineage.onSeen(first)).isFalse();
+        Checkpoint back = lineage.describe(third).goneBack();
+        assertThat(back.layers()).containsExactly(newer, older);
+        assertThat(back.spans()).extracting(Span::firstCommit).containsExactly(3L);
+
+        assertThat(lineage.onSeen(third)).isTrue();
+        assertThat(lineage.describe(third).wayBack()).isEmpty();
+    }
+
+    private Checkpoint snapshot(long commit, Layer run) {
+        lineage.add(new Lineage.Change(commit, commit, 0, 0, new byte[1]));
+        lineage.snapshotSaved(List.of(run), commit);
+        return lineage.describe(Checkpoint.empty(new Epoch(1), Range.whole(0), commit));
     }
 
     private int tasksTwoDaysAfterADeletion() {

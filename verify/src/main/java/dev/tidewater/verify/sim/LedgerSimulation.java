@@ -321,7 +321,8 @@ final class LedgerSimulation extends Simulation {
     }
 
     private void settleAndAudit() {
-        progress.await("the job to catch up", () -> progress.unrest().or(exactlyOnce::missing));
+        progress.awaitWithoutStalls(
+                "the job to catch up", () -> progress.unrest().or(exactlyOnce::missing));
         requests.audit(oracle::makes);
         readers.stop();
         Audit audit = Audit.begin(

@@ -14,9 +14,11 @@ import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.Weather;
 import dev.tidewater.verify.sim.world.World;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One range whose backlog writes far more than its worker's cache can hold, so that flushes set its pace. */
@@ -66,6 +68,35 @@ class WriteBacklogTest {
         // With one flush at a time it takes about 14 s.
         assertThat(world.timeline().now() - startNanos).isLessThan(11 * Timeline.SECONDS);
         assertThat(mostCacheBytes).isBetween((long) CACHE_BYTES, 2L * CACHE_BYTES + 2L * COMMIT_BYTES);
+    }
+
+    @Test
+    void aFullCacheDoesNotWaitForTheStore() {
+        Trace.silence();
+        Scenario scenario = Scenario.ofFleet(1, settings());
+        Cluster cluster = new Cluster(world, scenario, _ -> job());
+        Operator operator = new Operator(world, scenario, cluster, Optional::empty);
+        cluster.start();
+        world.timeline().runFor(5 * Timeline.SECONDS);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        cluster.workers().forEach(worker -> world.weather().cut(Set.of(worker.host()), Set.of(Weather.STORE)));
+
+        int events = 10 * CACHE_BYTES / VALUE_BYTES;
+        for (int i = 0; i < events; i++) {
+            byte[] key = Codecs.STRING.encode("k" + i);
+            cluster.kafka()
+                    .partitions("in")
+                    .getFirst()
+                    .produce(
+                            List.of(new Entry(key, key, List.of())),
+                            world.timeline().wallMillis(),
+                            0);
+        }
+        world.timeline().runFor(2 * Timeline.SECONDS);
+
+        assertThat(cluster.store().runs()).isEmpty();
+        assertThat(calls).isEqualTo(events);
     }
 
     private Job job() {

@@ -13,6 +13,7 @@ import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
 public final class ProgressChecker {
     /** Several times the longest delay that a fault can leave behind. */
     private static final long PATIENCE_NANOS = 60 * Timeline.SECONDS;
+
+    private static final long LONGEST_STALL_NANOS = 30 * Timeline.SECONDS;
 
     /** The logged one, and the one before it. */
     private static final int MAX_MARKERS = 2;
@@ -47,6 +50,42 @@ public final class ProgressChecker {
         patience.outwait(obstacle).ifPresent(left -> {
             throw new Violation("P5", "waiting for " + goal + ": " + left + "\n" + status.get());
         });
+    }
+
+    /** As {@link #await}, for a job that has work to do. The minute may go on slow work, but not on none. */
+    public void awaitWithoutStalls(String goal, Supplier<Optional<String>> obstacle) {
+        Timeline timeline = patience.world().timeline();
+        List<Object> last = new ArrayList<>();
+        long[] movedNanos = {timeline.now()};
+        await(goal, () -> {
+            List<Object> now = positions();
+            if (!now.equals(last) || isWaitingOutRequests()) {
+                last.clear();
+                last.addAll(now);
+                movedNanos[0] = timeline.now();
+            }
+            Optional<String> left = obstacle.get();
+            if (left.isPresent() && timeline.now() - movedNanos[0] > LONGEST_STALL_NANOS) {
+                throw new Violation(
+                        "P5", "nothing moves while waiting for " + goal + ": " + left.get() + "\n" + status.get());
+            }
+            return left;
+        });
+    }
+
+    private List<Object> positions() {
+        return status.get().stream()
+                .flatMap(job -> job.workers().stream())
+                .flatMap(worker -> worker.ranges().stream())
+                .<Object>map(range -> List.of(range.epoch(), range.phase(), range.offset()))
+                .toList();
+    }
+
+    /** A publisher that takes over from another may have to wait until no earlier request can still arrive. */
+    private boolean isWaitingOutRequests() {
+        return status.get().stream()
+                .flatMap(job -> job.problems().stream())
+                .anyMatch(problem -> problem.contains("when no earlier request can still arrive"));
     }
 
     /** Says how the job differs from one at rest, if it does. */
