@@ -31,19 +31,24 @@ final class OpenBatches implements AutoCloseable {
 
     private record Place(Partition partition, BatchReader reader, int weight, long keptNanos) {}
 
+    /** Ranges of one partition can be in different batches, and each then has a turn of its own. */
+    private record Batch(Partition partition, long baseOffset) {}
+
     private record Turn(int weight, long askedNanos) {}
 
     /** The oldest first. */
     private final List<Place> places = new ArrayList<>();
 
     /** Those that have been turned away, in the order of their turns, and when each last asked. */
-    private final Map<Partition, Turn> waiting = new LinkedHashMap<>();
+    private final Map<Batch, Turn> waiting = new LinkedHashMap<>();
 
     /** Whether the read under way has a place, or may take one. */
     private boolean mayKeep;
 
     /** What the batch of the read under way counts for. */
     private int weight = 1;
+
+    private long baseOffset;
 
     private final LongSupplier nanos;
 
@@ -58,19 +63,20 @@ final class OpenBatches implements AutoCloseable {
     /** How much a read may pass over. It must have tried to {@link #take} its own place. */
     long allowanceOf(Partition partition) {
         if (mayKeep) {
-            waiting.remove(partition);
+            waiting.remove(batchOf(partition));
             return Long.MAX_VALUE;
         }
-        return waiting.containsKey(partition) ? FetchedRecords.MOST_PASSED_BYTES : MOST_BYTES_WITHOUT_PLACE;
+        return waiting.containsKey(batchOf(partition)) ? FetchedRecords.MOST_PASSED_BYTES : MOST_BYTES_WITHOUT_PLACE;
     }
 
     void onTurnedAway(Partition partition) {
-        waiting.put(partition, new Turn(weight, nanos.getAsLong()));
+        waiting.put(batchOf(partition), new Turn(weight, nanos.getAsLong()));
     }
 
     /** @param start where in the array the batch begins */
     Optional<BatchReader> take(
             Partition partition, DefaultRecordBatch batch, byte[] array, int start, long fromOffset) {
+        baseOffset = batch.baseOffset();
         for (int index = places.size() - 1; index >= 0; index--) {
             Place place = places.get(index);
             if (place.partition().equals(partition) && place.reader().canServe(batch, fromOffset)) {
@@ -83,7 +89,7 @@ final class OpenBatches implements AutoCloseable {
         boolean isWide = batch.compressionType() == CompressionType.ZSTD
                 && ZstdWindow.isWide(array, start + header, batch.sizeInBytes() - header);
         weight = isWide ? WIDE : 1;
-        mayKeep = hasItsTurn(partition);
+        mayKeep = hasItsTurn(batchOf(partition));
         return Optional.empty();
     }
 
@@ -99,17 +105,21 @@ final class OpenBatches implements AutoCloseable {
         }
     }
 
+    private Batch batchOf(Partition partition) {
+        return new Batch(partition, baseOffset);
+    }
+
     /** Free places are held for those that have waited longer, as long as they go on asking. */
-    private boolean hasItsTurn(Partition partition) {
+    private boolean hasItsTurn(Batch batch) {
         long now = nanos.getAsLong();
-        waiting.computeIfPresent(partition, (_, _) -> new Turn(weight, now));
+        waiting.computeIfPresent(batch, (_, _) -> new Turn(weight, now));
         waiting.values().removeIf(turn -> now - turn.askedNanos() > IDLE_NANOS);
         int inUse = places.stream()
                 .filter(place -> now - place.keptNanos() <= IDLE_NANOS)
                 .mapToInt(Place::weight)
                 .sum();
         int ahead = waiting.entrySet().stream()
-                .takeWhile(other -> !other.getKey().equals(partition))
+                .takeWhile(other -> !other.getKey().equals(batch))
                 .mapToInt(other -> other.getValue().weight())
                 .sum();
         return inUse + ahead + weight <= MOST;

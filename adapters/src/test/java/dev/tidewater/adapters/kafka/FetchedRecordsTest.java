@@ -234,6 +234,29 @@ class FetchedRecordsTest {
     }
 
     @Test
+    void aReaderKeepsItsTurnWhileAnotherReadsTheSamePartitionElsewhere() {
+        SimpleRecord[] records = new SimpleRecord[100];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        ByteBuffer wide = withLargestWindow(batchOf(Compression.zstd().build(), records));
+        List<PartitionData> batches = new ArrayList<>();
+        for (long baseOffset = 0; baseOffset < 300; baseOffset += 100) {
+            ByteBuffer copy =
+                    ByteBuffer.allocate(wide.remaining()).put(wide.duplicate()).flip();
+            batches.add(shareOf(copy.putLong(0, baseOffset)));
+        }
+
+        try (OpenBatches open = new OpenBatches(() -> 0)) {
+            assertThat(readDeep(0, 198, batches.get(1), open)).isInstanceOf(Result.Ok.class);
+            assertThat(readDeep(0, 98, batches.get(0), open)).isInstanceOf(Result.Failed.class);
+            assertThat(records(readDeep(0, 199, batches.get(1), open)).offsets())
+                    .containsExactly(199);
+
+            assertThat(readDeep(0, 298, batches.get(2), open)).isInstanceOf(Result.Failed.class);
+            assertThat(records(readDeep(0, 98, batches.get(0), open)).offsets()).containsExactly(98);
+        }
+    }
+
+    @Test
     void aWideWindowCannotHideBehindANarrowFrame() {
         String narrow = "28b52ffd" + "0458" + "02001000" + "09000007" + "00000000";
         String single = "28b52ffd" + "a000000100" + "03000800";
