@@ -150,8 +150,11 @@ final class Cuts {
         committer.restateNow();
     }
 
+    /** With no way back, which means nothing to another job. */
     private Optional<Checkpoint> checkpointOf(Request.Reach reach) {
-        return Optional.ofNullable(ranges.get(reach.epoch())).flatMap(HeldRange::restate);
+        return Optional.ofNullable(ranges.get(reach.epoch()))
+                .flatMap(HeldRange::restate)
+                .map(part -> part.withLineage(part.layers(), part.spans()));
     }
 
     /** This is always safe, since an attempt counts only if its pauses are found to have held. */
