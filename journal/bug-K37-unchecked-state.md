@@ -1,6 +1,6 @@
 # K37. An upgrade can misread state that is not declared, or whose format changed under the same name
 
-**Open.** Rank 2, wrong answer. An upgrade is accepted although a hand-written codec gives the same bytes another meaning under the same `format()`, or although it changes undeclared state that only an earlier release has written. Give each layout of your own codecs a new format name, and move to this release with your job unchanged.
+**Open.** Rank 2, wrong answer. An upgrade is accepted although stored bytes get another meaning from something outside a hand-written codec's code and constants, such as a setting that it reads while it runs. Give each layout of your own codecs a new format name, and declare all state.
 
 ## How it showed
 A field of an undeclared record is renamed. The new worker is admitted, and every key's value starts from zero.
@@ -18,18 +18,30 @@ The way out is an upgrade to the earlier code or to mended code, or `--abandon-s
 **Hand-written codecs.** The trial gives a codec a copy of the cell, so that one which reads past its end fails. A codec that describes no fields and lists no older format must also write again every byte that it read.
 Order does not count and more may be written, so that sets and added fields pass. `--skip-trial STATE` is the way past.
 
-It costs one field in checkpoints and in sections, which is empty for a job that declares its state, and one lookup in a set each time that a function asks for a state. An unchanged job whose undescribed state still holds a field that it dropped long ago now needs `--skip-trial`.
+**The same bytes with another meaning.** No look at bytes can show that, and the old code is not there to decode a sample when a job starts from a savepoint. So the schema has a hash of each hand-written codec in a job's jar (`CodecPrint`).
+It covers the bytecode that `encode` and `decode` can reach, with the constructors and enums of the values and any library, and the constants and lambdas that the codec was built with. It leaves out line numbers and the names of classes, lambdas and variables,
+so editing the rest of a job changes nothing. A new hash under unchanged formats is refused without `--same-fields STATE`. So is another jar after a release that took no hashes. Notes of undeclared state have the hash too.
+
+**State with no note.** In a job that comes from an earlier release, a range blocks when code uses an undeclared state of which it has no note, unless that is the jar which was running then, or an operator vouches for it. An import notes that the layout of raw cells is unknown,
+with the same effect. The control log keeps that word for the build, so a restart need not repeat it. In such a job, a state that some code is the first to declare needs the word too, since it may have been kept undeclared.
+
+**Many states.** A range's notes are limited to 4 kB, and those of one commit to 768 kB and some 30 bytes a range. What does not fit becomes one note that names the build, and any other build is blocked there until `--same-fields STAGE:undeclared`.
+
+These cost an option where there was none: for a harmless edit or a new compiler or library under such a codec, for each new state of a job that began on an earlier release, and at each upgrade of a job with more than about 25 undeclared states.
+Hashing a codec that calls Jackson took 0.7 s at a node's start. There are new fields in the schema, the control log and assignments.
+
+The first two parts cost one field in checkpoints and in sections, which is empty for a job that declares its state, and one lookup in a set each time that a function asks for a state. An unchanged job whose undescribed state still holds a field that it dropped long ago now needs `--skip-trial`.
 
 It does not cover:
-- A codec that swaps two numbers of one type. Run A changes the codec so. Run B changes only the names of its variables. Both read and write the same bytes, so no look at the bytes tells them apart.
-- Undeclared state that no code on this release has used in that range yet, or that was imported from another system. Nothing says what wrote it.
-- A range's undeclared states beyond the first 32, since notes are in every checkpoint.
+- A meaning that comes from outside the codec. In run A a codec scales its numbers by a setting that it reads while it runs, and the operator changes that setting. In run B the operator does not. The jars, the objects at the start and the stored bytes are the same,
+  so nothing that is compared at an upgrade can differ. The same holds for a mutable object that the codec holds, for annotations that a library reads, and for a function that takes the same number for another unit. The first two could be hashed in part, but caches and random seeds would then refuse sound code.
+- A state named `a.y` that an earlier release kept undeclared beside a declared `a.x`, and that is declared with another type later. It looks like a state that an operator has gained from a release, which must pass. Only the trial checks it.
 
 ## Test
 `RecordUpgradeTest.aFieldOfUndeclaredStateIsNotErasedByAnUpgrade`, `UndeclaredStateTest` and `FieldChangesTest.aHandWrittenCodecThatWouldEraseWhatIsStoredIsRefusedUnlessItNamesTheOldFormat`. The first was an expected failure before the fix.
-`FieldChangesTest.aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused` is expected to fail.
+`ChangedCodecTest.aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused` replaces an expected failure of that name. It compiles both versions, for six kinds of change. `SavepointsIT` has real jars.
+`UnnotedStateTest` and `NoteRoomTest` have state with no note and many states. `ChangedCodecTest.aCodecWhoseMeaningComesFromASettingIsRefusedWhenThatChanges` is expected to fail.
 
 ## Attacked
 The tests fail when the comparison and the trial's rule are taken out. A refused event or timer blocks, even under `OnFailure.DEAD_LETTER` and if the function calls the record bad (`UndeclaredStateTest.aRefusedEventOrTimerIsNeverADeadLetter`).
-By arithmetic, the notes can be 26 kB for a range, so a worker with several hundred ranges of a job that uses 32 large undeclared states could outgrow a commit. That was not run.
 The trial refused a sound codec that encrypts, which is [X4](bug-X4-trial-refuses-a-codec-that-encrypts.md).

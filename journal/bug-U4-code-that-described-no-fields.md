@@ -1,6 +1,6 @@
 # U4. An upgrade is not checked against code that described no fields
 
-**Open.** Rank 2, lost data. A swapped join or a state that was abandoned and is declared again goes unnoticed in a start from a savepoint of an earlier release, and with `protobuf-javalite` so does a change to a `oneof` or to how a map's numbers are written. Move to this release with your job unchanged, and change it afterwards; keep such Protobuf state in `protobuf-java`.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 Code with any fields at all is accepted after a writer of the earlier build whose format is `json`.
@@ -10,22 +10,24 @@ The checks of [A1](bug-A1-fields-of-a-json-key.md), [V6](bug-V6-type-of-a-protob
 the lite runtime has no descriptors, and a custom serializer need not say what it writes.
 
 ## Fix
-Partly fixed. Code that describes the fields of a state or an internal topic is refused after code that did not, unless an operator gives `--same-fields NAME`. That is needed once, since later code is compared with the code that was vouched for.
+Code that describes the fields of a state or an internal topic is refused after code that did not, unless an operator gives `--same-fields NAME`. That is needed once, since later code is compared with the code that was vouched for.
 Descriptions come from the codecs in the job's jar, so the earlier jar itself needs no option, whether it is upgraded in place or starts from a savepoint.
 A jar that still describes nothing is held to the trial's [new rule](bug-K37-unchecked-state.md) that it must write again all that it reads, which finds most renamed fields of JSON.
 
 It costs an option, for an unchanged job too once it is rebuilt, and one field in the schema.
 
 The sides of a join are described by the node's own `api`, so every job with a join has them, changed or not. A running job knows the build that was last at work. It refuses any other build that has a join, or that declares
-a state which was abandoned, until an operator vouches for it (`EarlierRelease`). A savepoint does not name its build, so there the same refusal would stop unchanged jobs too, and it was left out.
+a state which was abandoned, until an operator vouches for it (`EarlierRelease`). A savepoint does not name its build, so a start from one of an earlier release needs that word even for an unchanged job. That is the cost, and only jobs with such a join or state pay it, once.
 
-A lite message is now described by reflection on its generated class (`LiteFields`): numbers, names, types, enums' constants, and whether a whole number is plain, zigzag or fixed. That does not show a `oneof`, an unsigned number,
-or how a map's numbers are written.
+A lite message is now described by reflection on its generated class (`LiteFields`): numbers, names, types, enums' constants, and whether a whole number is plain, zigzag or fixed. A second description adds its oneofs, from the getters for their cases, and its unsigned numbers and those in maps,
+by parsing a probe and writing it again. The first is kept, so that keys which were described without the second still compare; values need `--same-fields` once for that step.
+`uint64` is listed as `int64`, and `sfixed` as `fixed`. Each pair writes the same bytes for every Java value, so a change between them loses nothing. So that a lite `uint32` can still become a `uint64`, it may now be widened to an `int64` too.
 
 ## Test
 `FieldChangesTest.aFieldIsNotErasedInTheStepFromCodeThatDescribedNone` was an expected failure before the fix. `theStepFromCodeThatDescribedNoFieldsIsVouchedForOnceAndTheSameJarNeedsNothing` has the way out. `LiteFieldsTest` has the lite runtime.
 `aRunningJobOfAnEarlierReleaseTakesAChangedJoinOnlyIfItIsVouchedFor` and `norDoesItLetChangedCodeDeclareAStateThatItHasAbandoned` have the running job.
-`theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone` is expected to fail.
+`theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone` was an expected failure before the fix. `OldSavepointsTest.aJoinIsNotRestoredUntilAnOperatorVouchesForItsSides` has a real savepoint of 0.1, and the other tests of that class have the way out.
+No generated class in the tests' libraries has a map of numbers. That was checked by hand: a message with seven kinds of map and a oneof, generated by `protoc` 4.36.2 for each runtime, had the same description in both, but for `sfixed`.
 
 ## Attacked
 The tests fail when the refusal is taken out.

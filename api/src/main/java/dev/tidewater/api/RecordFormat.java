@@ -26,8 +26,12 @@ import java.util.stream.Stream;
  * go, but keep their numbers. The type {@code any} is not checked.
  */
 public final class RecordFormat {
+    /** Comes between a description and a second one of the same type that says more. That counts only if both versions have one. */
+    public static final String IN_DETAIL = " in detail ";
+
     private static final String START = "record/1[";
     private static final Pattern DESCRIPTION = Pattern.compile(Pattern.quote(START) + "([^]]*)]");
+    private static final Pattern DETAILS = Pattern.compile(IN_DETAIL + DESCRIPTION.pattern());
     private static final String ROOT = "value";
     private static final String ANY = "any";
     private static final String CONSTANTS = "constants";
@@ -45,6 +49,7 @@ public final class RecordFormat {
             List.of("single", "number", "decimal"),
             List.of("enum", "text"),
             List.of("uint32", "uint64"),
+            List.of("uint32", "long"),
             List.of("sint32", "sint64"));
 
     /**
@@ -85,9 +90,9 @@ public final class RecordFormat {
     /** Whether two formats differ in nothing but the types of records. Either may be that of a codec around a record's. */
     public static boolean areVersions(String one, String other) {
         return DESCRIPTION
-                .matcher(one)
+                .matcher(comparable(one, other))
                 .replaceAll(START)
-                .equals(DESCRIPTION.matcher(other).replaceAll(START));
+                .equals(DESCRIPTION.matcher(comparable(other, one)).replaceAll(START));
     }
 
     /** Why a codec of one format cannot read what was stored in another {@linkplain #areVersions version}, if it cannot. */
@@ -106,7 +111,12 @@ public final class RecordFormat {
 
     /** Whether two lists are those of one key. An enum that is stored by number may gain and lose constants even there. */
     public static boolean describeOneKey(String one, String other) {
-        return bare(one).equals(bare(other)) && obstacle(one, other).isEmpty();
+        return bare(comparable(one, other)).equals(bare(comparable(other, one)))
+                && obstacle(one, other).isEmpty();
+    }
+
+    private static String comparable(String format, String other) {
+        return other.contains(IN_DETAIL) ? format : DETAILS.matcher(format).replaceAll("");
     }
 
     /** Earlier codecs wrote no marks. */
@@ -129,8 +139,14 @@ public final class RecordFormat {
     }
 
     private static Stream<RecordFormat> comparisons(String readerFormat, String storedFormat) {
-        List<MatchResult> readers = DESCRIPTION.matcher(readerFormat).results().toList();
-        List<MatchResult> writers = DESCRIPTION.matcher(storedFormat).results().toList();
+        List<MatchResult> readers = DESCRIPTION
+                .matcher(comparable(readerFormat, storedFormat))
+                .results()
+                .toList();
+        List<MatchResult> writers = DESCRIPTION
+                .matcher(comparable(storedFormat, readerFormat))
+                .results()
+                .toList();
         return IntStream.range(0, readers.size())
                 .mapToObj(i ->
                         new RecordFormat(readers.get(i).group(1), writers.get(i).group(1)));

@@ -128,6 +128,9 @@ class SavepointsIT {
                 .contains("nothing was changed", "reads the state 'count' as 'count/3', but it is stored as 'count/1'");
         assertThat(cluster.runCold("upgrade", "--jar", jarOf(Shop.Careless.class))
                         .failsInOneLine())
+                .contains("nothing was changed", "hand-written codec that has changed");
+        assertThat(cluster.runCold("upgrade", "--jar", jarOf(Shop.Careless.class), "--same-fields=count")
+                        .failsInOneLine())
                 .contains("nothing was changed", "cannot decode a stored sample of the state 'count'");
 
         assertThat(cluster.status().plan().number()).isEqualTo(before.plan().number());

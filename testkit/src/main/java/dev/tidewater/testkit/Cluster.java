@@ -83,6 +83,7 @@ final class Cluster {
     private final WatchedLog log;
     private final Client client;
     private final List<String> abandoned = new ArrayList<>();
+    private final List<String> sameFields;
     private Node worker;
     private int workersStarted;
     private @Nullable Throwable thrown;
@@ -93,6 +94,7 @@ final class Cluster {
         Job job = jobs.get();
         this.log = new WatchedLog(loop, TOPICS, job.outputTopics(), partitions);
         Optional<Origin> origin = past.layOut(store, log);
+        this.sameFields = origin.map(it -> it.schema().sameFields()).orElse(List.of());
         Ports ports = portsAt(CONTROLLERS.getFirst());
         this.client = Controller.start(
                         ports, SETTINGS, TOPICS.job(), job, CONTROLLERS, origin, Scaling.MANUAL, Site.UNNAMED)
@@ -178,7 +180,7 @@ final class Cluster {
         WorkerInfo info = new WorkerInfo(id, address, "", 0, "");
         Job job = jobs.get();
         Worker.start(node.lifetime().ports(), SETTINGS, TOPICS.job(), job, info, CONTROLLERS, () -> end(node))
-                .introduce(Code.of(job, "", abandoned), why -> {
+                .introduce(Code.of(job, "", abandoned).withSameFields(sameFields), why -> {
                     throw new AssertionError("the job refuses this version of its code: " + why);
                 });
         await(

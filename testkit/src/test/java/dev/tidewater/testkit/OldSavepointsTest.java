@@ -42,6 +42,9 @@ class OldSavepointsTest {
     private static final int SAVED_EVENTS = 200;
     private static final int ALL_EVENTS = 320;
 
+    /** The first release did not record their sides. */
+    private static final List<String> JOINS = List.of("near", "as-of");
+
     @ParameterizedTest
     @ValueSource(strings = "0.1.0")
     void aRestoredJobAnswersAsTheReleaseThatSavedItWentOnTo(String release) throws IOException, URISyntaxException {
@@ -76,6 +79,15 @@ class OldSavepointsTest {
     }
 
     @Test
+    void aJoinIsNotRestoredUntilAnOperatorVouchesForItsSides() throws URISyntaxException {
+        Path directory = Path.of(getClass().getResource("/savepoints/0.1.0").toURI());
+        Cluster.Past past = (store, log) -> layOut(directory, store, log, List.of("near"));
+
+        assertThatThrownBy(() -> new JobHarness(OldSavepointsTest::job, Disruption.NONE, PARTITIONS, past))
+                .hasMessageContainingAll("cannot start from savepoint", "--same-fields as-of");
+    }
+
+    @Test
     void aJobThatTheFirstReleaseCreatedIsRefusedAndNotTakenForANewOne() {
         byte[] claim = HexFormat.of().parseHex("0503e2b81c0e3132372e302e302e313a373430302bd256b1");
         Cluster.Past createdByFirstRelease = (_, log) -> {
@@ -100,6 +112,10 @@ class OldSavepointsTest {
 
     /** The saved events are in the log too, so a wrong offset would repeat or skip some. */
     private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log) {
+        return layOut(directory, store, log, JOINS);
+    }
+
+    private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log, List<String> vouchedFor) {
         for (Map.Entry<String, String> event : EveryKindOfState.events(0, SAVED_EVENTS)) {
             byte[] key = Codecs.STRING.encode(event.getKey());
             int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, PARTITIONS);
@@ -115,7 +131,8 @@ class OldSavepointsTest {
             }
             SavepointId id = new Catalog(store).list().getFirst().id();
             return Optional.of(
-                    new Origin(id, JobSchema.of(job(), List.of()), false, Assertions::fail).onTheSameInput());
+                    new Origin(id, JobSchema.of(job(), List.of()).withSameFields(vouchedFor), false, Assertions::fail)
+                            .onTheSameInput());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

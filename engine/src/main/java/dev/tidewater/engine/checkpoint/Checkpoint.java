@@ -9,9 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
@@ -158,24 +156,12 @@ public record Checkpoint(
 
     /** With these notes too, unless it has their layouts. */
     public Checkpoint noting(List<StateNote> more) {
-        if (more.isEmpty()) {
-            return this;
-        }
-        Map<List<String>, StateNote> all = new LinkedHashMap<>();
-        Stream.concat(notes.stream(), more.stream())
-                .forEach(note -> all.putIfAbsent(List.of(note.state(), note.layout()), note));
+        return more.isEmpty() ? this : withNotes(StateNote.union(notes, more));
+    }
+
+    public Checkpoint withNotes(List<StateNote> others) {
         return new Checkpoint(
-                epoch,
-                range,
-                offset,
-                watermark,
-                leads,
-                layers,
-                spans,
-                readEnds,
-                skippedTimers,
-                futureRecords,
-                List.copyOf(all.values()));
+                epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, futureRecords, others);
     }
 
     /** Adds commits of this epoch to the lineage. */

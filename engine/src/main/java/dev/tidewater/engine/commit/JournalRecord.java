@@ -87,7 +87,11 @@ public sealed interface JournalRecord {
             @Field(5) List<ReadEnd> readEnds,
             @Field(30) List<Long> skippedTimers,
             @Field(31) Optional<FutureRecord> futureRecord,
-            @Field(60) List<StateNote> notes) {}
+            @Field(60) List<StateNote> notes) {
+        public Section withNotes(List<StateNote> others) {
+            return new Section(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, others);
+        }
+    }
 
     /**
      * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.

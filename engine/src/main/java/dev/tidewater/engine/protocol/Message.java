@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.Trust;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
@@ -178,6 +179,7 @@ public sealed interface Message {
      * Controller to worker: all that it is to hold. A higher version replaces a lower.
      *
      * @param sinceFenceMillis how long ago, at least, an owner was last fenced, if one may have been
+     * @param trust empty if there is nothing to say
      */
     @Case(7)
     record Assignment(
@@ -191,7 +193,8 @@ public sealed interface Message {
             @Field(8) List<Resumption> resumptions,
             @Field(9) List<HungCall> hungCalls,
             @Field(70) Optional<Stop> stop,
-            @Field(60) Optional<Long> sinceFenceMillis)
+            @Field(60) Optional<Long> sinceFenceMillis,
+            @Field(111) Optional<Trust> trust)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */

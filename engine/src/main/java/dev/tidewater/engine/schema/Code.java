@@ -21,6 +21,6 @@ public record Code(
 
     /** @param abandoned the names of state that earlier code declared, and that an operator has said may be left unread */
     public static Code of(Job job, String build, List<String> abandoned) {
-        return new Code(build, JobSchema.of(job, abandoned), job.outputTopics());
+        return new Code(build, JobSchema.of(job, abandoned).withPrints(CodecPrint.allIn(job)), job.outputTopics());
     }
 }

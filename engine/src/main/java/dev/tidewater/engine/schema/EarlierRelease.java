@@ -6,8 +6,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What cannot be compared with the schemas of an earlier release, which kept neither the sides of a join nor whether an abandoned
- * state was declared again. The build that was at work needs no comparison. For any other an operator must vouch.
+ * What cannot be compared with the schemas of an earlier release, which did not keep the sides of a join, the layouts of
+ * undeclared state, or whether an abandoned state was declared again.
+ * The build that was at work needs no comparison. For any other an operator must vouch.
  */
 public final class EarlierRelease {
     private EarlierRelease() {}
@@ -18,7 +19,7 @@ public final class EarlierRelease {
             StageSchema stage = reader.stages().get(i);
             if (hasUnknownSides(stage, i, writers) && !reader.sameFields().contains(stage.name())) {
                 return Optional.of(
-                        "its stage %s joins %s, and an earlier release did not record which side was which. Run the earlier jar as it is first; or, if the sides are as they were, give --same-fields %s"
+                        "its stage %s joins %s, and an earlier release did not record which side was which. If the sides are as they were, give --same-fields %s"
                                 .formatted(stage.name(), stage.sides(), stage.name()));
             }
             for (JobSchema.StateSchema state : stage.states()) {
@@ -28,14 +29,34 @@ public final class EarlierRelease {
                             "its stage %s declares the state '%s', which was given up with --abandon-state, so that its stored values are out of date; give the state or its operator a new name. If the code before it had that state too, give --same-fields %s"
                                     .formatted(stage.name(), state.name(), state.name()));
                 }
+                if (mayHaveBeenUndeclared(state.name(), i, writers)
+                        && !reader.sameFields().contains(state.name())) {
+                    return Optional.of(
+                            "its stage %s is the first to declare the state '%s', and an earlier release did not record what was kept undeclared. If that state is new, or its type is as it was, give --same-fields %s"
+                                    .formatted(stage.name(), state.name(), state.name()));
+                }
             }
         }
         return Optional.empty();
     }
 
+    /** Whether some keys may have undeclared state of which their range has no note. */
+    public static boolean isAmong(List<JobSchema> writers) {
+        return writers.stream().anyMatch(writer -> !writer.namesLostFields());
+    }
+
+    /** An operator's states are named {@code operator.part}, and it may gain one from a release without anybody's word. */
+    private static boolean mayHaveBeenUndeclared(String state, int index, List<JobSchema> writers) {
+        String operator = state.substring(0, state.lastIndexOf('.') + 1);
+        return isAmong(writers)
+                && writers.stream()
+                        .flatMap(writer -> namesOf(writer.stages().get(index)))
+                        .noneMatch(name -> name.equals(state) || (!operator.isEmpty() && name.startsWith(operator)));
+    }
+
     private static boolean hasUnknownSides(StageSchema stage, int index, List<JobSchema> writers) {
         return !stage.sides().isEmpty()
-                && writers.stream().anyMatch(writer -> !writer.namesLostFields())
+                && isAmong(writers)
                 && writers.stream()
                         .allMatch(writer -> writer.stages().get(index).sides().isEmpty());
     }

@@ -26,12 +26,14 @@ import java.util.stream.Stream;
  * @param abandoned the names of state, and of fields of state, that it may leave unread
  * @param namesLostFields false if it is from a build that let code drop a stored field without naming it
  * @param sameFields the states and internal topics of which an operator has said that no stored field is lost or retyped
+ * @param prints those of its hand-written codecs. Earlier releases took none
  */
 public record JobSchema(
         @Field(1) List<StageSchema> stages,
         @Field(2) List<String> abandoned,
         @Field(value = 3, optional = true) boolean namesLostFields,
-        @Field(60) List<String> sameFields) {
+        @Field(60) List<String> sameFields,
+        @Field(108) List<CodecPrint> prints) {
     private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
@@ -159,8 +161,7 @@ public record JobSchema(
             return stored.parts().isEmpty()
                     ? describesFields()
                     : partsBeside(stored)
-                            .anyMatch(both -> !both.now().fields().isEmpty()
-                                    && both.then().fields().isEmpty()
+                            .anyMatch(both -> both.now().describesMoreThan(both.then())
                                     && !both.now().older().contains(both.then().written()));
         }
 
@@ -205,17 +206,30 @@ public record JobSchema(
         Formats formats() {
             return new Formats(written, older);
         }
+
+        boolean describesMoreThan(Part other) {
+            return (!fields.isEmpty() && other.fields.isEmpty())
+                    || (fields.contains(RecordFormat.IN_DETAIL) && !other.fields.contains(RecordFormat.IN_DETAIL));
+        }
     }
 
     private record Both<T>(T now, T then) {}
 
     public JobSchema(List<StageSchema> stages, List<String> abandoned, boolean namesLostFields) {
-        this(stages, abandoned, namesLostFields, List.of());
+        this(stages, abandoned, namesLostFields, List.of(), List.of());
+    }
+
+    JobSchema withPrints(List<CodecPrint> taken) {
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, List.copyOf(taken));
     }
 
     public JobSchema withSameFields(List<String> names) {
         return new JobSchema(
-                stages, abandoned, namesLostFields, names.stream().sorted().toList());
+                stages,
+                abandoned,
+                namesLostFields,
+                names.stream().distinct().sorted().toList(),
+                prints);
     }
 
     public static JobSchema of(Job job, List<String> abandoned) {
@@ -238,7 +252,8 @@ public record JobSchema(
                         .toList(),
                 abandoned,
                 namesLostFields,
-                sameFields);
+                sameFields,
+                prints);
     }
 
     /** How a stage divides its keys among partitions, unless it reads an internal topic. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compares the state of one stage that is not in {@code keeping(...)}, of which the controller knows nothing. A range notes
@@ -23,25 +24,41 @@ import java.util.stream.Collectors;
 public final class UndeclaredStates {
     private static final WireFormat<JobSchema> FORMAT = new WireFormat<>(JobSchema.class, 1);
 
-    /** Notes are in every checkpoint, so their number and their size are limited. */
-    private static final int MOST_NOTED_STATES = 32;
+    /** A range of an earlier release that has noted this many may have more. */
+    private static final int MOST_NOTED_EARLIER = 32;
 
     private static final int MOST_LAYOUT_BYTES = 600;
 
     /** Begins a layout that was too long, and of which only a hash is kept. */
     private static final String HASH = "#";
 
+    /** The layout of cells that were imported as bytes. */
+    private static final String UNKNOWN = HASH + "unknown";
+
+    /** After a stage's name, it stands for all its state that has no note. */
+    private static final String ALL = ":undeclared";
+
     private record Used(JobSchema schema, String layout) {}
 
     private final String stage;
     private final Set<String> declared;
     private final Code code;
+    private final boolean mayLackNotes;
+    private final List<String> vouchedFor;
     private final Map<String, Used> used = new HashMap<>();
 
-    public UndeclaredStates(Stage<?, ?> stage, Code code) {
+    public UndeclaredStates(Stage<?, ?> stage, Code code, Trust trust) {
         this.stage = stage.name();
         this.declared = stage.states().stream().map(StateSpec::name).collect(Collectors.toSet());
         this.code = code;
+        this.mayLackNotes = trust.mayLackNotes();
+        this.vouchedFor = Stream.concat(code.schema().sameFields().stream(), trust.vouchedFor().stream())
+                .toList();
+    }
+
+    /** For a state of which nothing says what wrote it. */
+    public static StateNote noteOfUnknown(String state) {
+        return new StateNote(state, UNKNOWN, "");
     }
 
     /** @param inherited the notes of the range's first checkpoint */
@@ -55,34 +72,85 @@ public final class UndeclaredStates {
         private final Set<String> noted = new HashSet<>();
         private final Set<String> passed = new HashSet<>(declared);
         private final List<StateNote> added = new ArrayList<>(0);
+        private final boolean othersKeptMore;
+        private final boolean mayHaveUnnoted;
+        private List<StateNote> all;
+
+        /** Whether a note of this epoch stands for whatever else it uses. */
+        private boolean isFull;
 
         private OfRange(List<StateNote> inherited) {
             this.inherited = inherited;
+            this.all = inherited;
             inherited.forEach(note -> noted.add(note.state()));
             passed.removeAll(noted);
+            this.othersKeptMore = inherited.stream()
+                    .anyMatch(note -> note.isForTheRest() && !note.build().equals(code.build()));
+            this.mayHaveUnnoted = mayLackNotes
+                    || (noted.size() >= MOST_NOTED_EARLIER
+                            && inherited.stream().anyMatch(note -> !note.build().equals(code.build())));
+            if (othersKeptMore && !isVouchedForAll()) {
+                passed.clear();
+            }
         }
 
         /** Why the code must not touch this state, if it must not. Otherwise the state is noted. */
         public Optional<String> use(StateSpec spec) {
             String name = spec.name();
-            if (passed.contains(name) || (noted.size() >= MOST_NOTED_STATES && !noted.contains(name))) {
+            if (passed.contains(name)) {
                 return Optional.empty();
             }
+            Optional<String> obstacle = doubtAbout(name);
+            if (obstacle.isEmpty() && (!isFull || noted.contains(name))) {
+                obstacle = compareAndNote(spec);
+            }
+            return obstacle.map(why -> "the job refuses this code the state '" + name
+                    + "', which earlier code " + (noted.contains(name) ? "kept" : "may have kept")
+                    + " without declaring it: " + why
+                    + ". Nothing is lost: upgrade to the earlier code, or to code that is mended");
+        }
+
+        private Optional<String> doubtAbout(String name) {
+            if (othersKeptMore && !isVouchedForAll()) {
+                return Optional.of("it kept too much such state for all the layouts to be noted;"
+                        + " if none of their types has changed, give --same-fields " + stage + ALL);
+            }
+            boolean isUnknown =
+                    noted.contains(name) ? notesOf(name).isEmpty() : mayHaveUnnoted && !declared.contains(name);
+            if (isUnknown && !vouchedFor.contains(name) && !isVouchedForAll()) {
+                return Optional.of("it comes from an import or an earlier release, so its layout was not noted;"
+                        + " if it is new, or its type is as it was, give --same-fields " + name
+                        + ", or for all such state --same-fields " + stage + ALL);
+            }
+            return Optional.empty();
+        }
+
+        private Optional<String> compareAndNote(StateSpec spec) {
+            String name = spec.name();
             Used now = used.computeIfAbsent(name, _ -> describe(spec));
-            List<StateNote> notes =
-                    inherited.stream().filter(note -> note.state().equals(name)).toList();
+            List<StateNote> notes = notesOf(name);
             Optional<String> obstacle = obstacle(name, now, notes);
             if (obstacle.isEmpty()) {
                 passed.add(name);
-                noted.add(name);
                 if (!declared.contains(name)
                         && notes.stream().noneMatch(note -> note.layout().equals(now.layout()))) {
-                    added.add(new StateNote(name, now.layout(), code.build()));
+                    add(new StateNote(name, now.layout(), code.build()));
                 }
             }
-            return obstacle.map(why -> "the job refuses this code the state '" + name
-                    + "', which earlier code kept without declaring it: " + why
-                    + ". Nothing is lost: upgrade to the earlier code, or to code that is mended");
+            return obstacle;
+        }
+
+        private void add(StateNote note) {
+            all = StateNote.union(all, List.of(note));
+            isFull |= !all.contains(note);
+            added.add(all.contains(note) ? note : StateNote.forTheRest(code.build()));
+        }
+
+        /** Those that have a layout. Code that was vouched for has given one to what was unknown. */
+        private List<StateNote> notesOf(String name) {
+            return inherited.stream()
+                    .filter(note -> note.state().equals(name) && !note.layout().equals(UNKNOWN))
+                    .toList();
         }
 
         /** The notes that no commit has yet. */
@@ -91,6 +159,10 @@ public final class UndeclaredStates {
             added.clear();
             return notes;
         }
+    }
+
+    private boolean isVouchedForAll() {
+        return vouchedFor.contains(stage + ALL);
     }
 
     private Optional<String> obstacle(String name, Used now, List<StateNote> notes) {
@@ -103,22 +175,24 @@ public final class UndeclaredStates {
         for (StateNote note : notes) {
             if (!note.layout().startsWith(HASH)) {
                 writers.add(FORMAT.decode(Base64.getDecoder().decode(note.layout())));
-            } else if (!note.layout().equals(now.layout())
-                    && !code.schema().sameFields().contains(name)) {
+            } else if (!note.layout().equals(now.layout()) && !vouchedFor.contains(name)) {
                 return Optional.of("its type has changed, and was too large to be kept for a comparison;"
                         + " if no stored field was removed, renamed or retyped, give --same-fields " + name);
             }
         }
-        return Compatibility.ofState(now.schema().withSameFields(code.schema().sameFields()), writers);
+        JobSchema reader = now.schema().withSameFields(vouchedFor);
+        return Compatibility.ofState(reader, writers).or(() -> CodecPrint.obstacle(reader, writers));
     }
 
     private Used describe(StateSpec spec) {
         JobSchema schema = new JobSchema(
-                List.of(new StageSchema(stage, "", "", Optional.empty(), List.of(JobSchema.describe(spec)), "", "")),
-                code.schema().abandoned().stream()
-                        .filter(name -> name.startsWith(spec.name() + "."))
-                        .toList(),
-                true);
+                        List.of(new StageSchema(
+                                stage, "", "", Optional.empty(), List.of(JobSchema.describe(spec)), "", "")),
+                        code.schema().abandoned().stream()
+                                .filter(name -> name.startsWith(spec.name() + "."))
+                                .toList(),
+                        true)
+                .withPrints(CodecPrint.allIn(stage, spec));
         byte[] bytes = FORMAT.encode(schema);
         return new Used(
                 schema,

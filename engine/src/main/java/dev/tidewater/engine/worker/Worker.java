@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.schema.AbandonedTimers;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -75,7 +76,7 @@ public final class Worker {
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
-        this.code = Code.of(job, "", List.of());
+        this.code = new Code("", JobSchema.of(job, List.of()), job.outputTopics());
         this.info = info;
         this.controllers = List.copyOf(controllers);
         this.onDismissed = onDismissed;

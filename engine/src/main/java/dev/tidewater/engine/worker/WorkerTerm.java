@@ -26,6 +26,7 @@ import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.Trust;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.CallTrace;
@@ -140,7 +141,8 @@ final class WorkerTerm implements Exchange.Handler {
                 this::wake);
         JobClock clock = new JobClock(
                 ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0, ports.log()::roughnessMillis);
-        Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
+        Stages stages = new Stages(
+                job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,

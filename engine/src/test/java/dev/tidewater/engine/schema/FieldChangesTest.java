@@ -7,11 +7,11 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.RecordFormat;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
@@ -336,31 +336,6 @@ class FieldChangesTest {
     }
 
     @Test
-    void aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused() {
-        Codec<Integer> negating = new Codec<>() {
-            @Override
-            public byte[] encode(Integer value) {
-                return new byte[] {(byte) ~value};
-            }
-
-            @Override
-            public Integer decode(byte[] bytes, int offset, int length) {
-                return ~bytes[offset];
-            }
-        };
-        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
-                .keeping(new ValueSpec<>("stored", negating))
-                .process((_, _, _) -> {});
-
-        String refusal = tryOneByte(job.stages().getFirst(), new byte[] {'k'});
-
-        KnownBug.expectFailure(
-                "K37",
-                "Expecting actual not to be empty",
-                () -> assertThat(refusal).isNotEmpty());
-    }
-
-    @Test
     void aRunningJobOfAnEarlierReleaseTakesAChangedJoinOnlyIfItIsVouchedFor() {
         JobSchema now = joining("[payments] with [orders]");
         Provenance earlier = runningAs("old", joining(""));
@@ -405,12 +380,50 @@ class FieldChangesTest {
     /** As in a start from a savepoint, which does not say what build took it. */
     @Test
     void theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone() {
-        String refusal = obstacle(joining("[payments] with [orders]"), joining(""));
+        String refusal = refusalBy(restored(joining("")), "new", joining("[payments] with [orders]"));
 
-        KnownBug.expectFailure(
-                "U4",
-                "Expecting actual not to be empty",
-                () -> assertThat(refusal).isNotEmpty());
+        assertThat(refusal).isNotEmpty().contains("--same-fields join");
+    }
+
+    @Test
+    void norIsAnAbandonedStateDeclaredAgainInAStartFromASavepoint() {
+        JobSchema without = ofEarlierBuild(keeping(new ValueSpec<>("other", Codecs.LONG), "account"));
+        Provenance saved = restored(ofEarlierBuild(account(Plain.class)), without);
+
+        assertThat(refusalBy(saved, "new", account(Plain.class, "other"))).contains("'account', which was given up");
+    }
+
+    @Test
+    void aStateThatAnEarlierReleaseMayHaveKeptUndeclaredIsVouchedForWhenItIsFirstDeclared() {
+        JobSchema none = schemaOf(Job.reading("in", Codecs.STRING, Codecs.BYTES).process((_, _, _) -> {}));
+        JobSchema declaring = account(Plain.class);
+        JobSchema vouched = declaring.withSameFields(List.of("account"));
+
+        assertThat(refusalBy(runningAs("old", ofEarlierBuild(none), none), "new", declaring))
+                .contains("--same-fields account");
+        assertThat(refusalBy(runningAs("old", ofEarlierBuild(none)), "new", vouched))
+                .isEmpty();
+        assertThat(refusalBy(runningAs("old", ofEarlierBuild(none), vouched), "new", declaring))
+                .isEmpty();
+        assertThat(refusalBy(runningAs("old", none), "new", declaring)).isEmpty();
+    }
+
+    private static Provenance restored(JobSchema... writers) {
+        return new Provenance(Optional.empty(), List.of(writers), Optional.empty());
+    }
+
+    @Test
+    void aLiteMessageIsComparedInDetailOnceBothVersionsHaveThat() {
+        String coarse = "record/1[message(1=card:int,2=cash:int)]";
+        JobSchema earlier = expiring(coarse);
+        JobSchema plain = expiring(coarse + RecordFormat.IN_DETAIL + coarse);
+        JobSchema oneof =
+                expiring(coarse + RecordFormat.IN_DETAIL + "record/1[message(1=card=pay:int,2=cash=pay:int)]");
+
+        assertThat(obstacle(oneof, plain)).contains("a oneof would erase");
+        assertThat(obstacle(oneof, earlier)).contains("--same-fields sum.ttl");
+        assertThat(obstacle(oneof.withSameFields(List.of("sum.ttl")), earlier)).isEmpty();
+        assertThat(obstacle(oneof, earlier, oneof)).isEmpty();
     }
 
     @Test

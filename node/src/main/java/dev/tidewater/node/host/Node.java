@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.wire.UnsupportedFormatException;
 import dev.tidewater.engine.worker.CallWatch;
 import dev.tidewater.engine.worker.Worker;
@@ -112,6 +113,8 @@ public final class Node {
     }
 
     private void work(String id, Path directory, WorkerDirectory disk, Optional<WarmUp> drill, Duration drainTimeout) {
+        // It may read much bytecode, which must not hold up the loop.
+        Code code = config.loaded().code();
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
@@ -138,7 +141,7 @@ public final class Node {
                     info,
                     config.controllerAddresses(),
                     () -> dismissed.complete(true));
-            worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
+            worker.introduce(code, why -> refuse("the job has refused this code: " + why));
             worker.skipTrialOf(config.loaded().choice().inheritance().untried().orElse(List.of()));
             worker.traceCallsIn(lastCall);
             monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
@@ -171,7 +174,8 @@ public final class Node {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
-        boolean hasPast = origin().isPresent()
+        Optional<Origin> origin = origin();
+        boolean hasPast = origin.isPresent()
                 || config.loaded().choice().inheritance().recoveredJob().isPresent();
         Services.checkStamps(config, hasPast, api::waitsFor);
         Site site = new Site(
@@ -194,7 +198,7 @@ public final class Node {
                     config.jobName(),
                     config.job(),
                     config.controllerAddresses(),
-                    origin(),
+                    origin,
                     scaling,
                     site);
             new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();

@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -14,7 +15,8 @@ import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.savepoint.RunSorter;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -27,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** One shard of an import. Each of its partitions belongs to one lane, which sorts and uploads it. */
@@ -197,14 +200,40 @@ public final class Import {
             }
         }
         lanes.finish();
+        for (StageLayout stage : stages.values()) {
+            List<StateNote> notes = notesOfRawState(stage, start);
+            for (int own = 0; own < stage.partitions(); own++) {
+                parts.computeIfPresent(
+                        stage.firstPartition() + own,
+                        (_, filled) ->
+                                filled.stream().map(part -> part.noting(notes)).toList());
+            }
+        }
         return new Savepoint(
                 plan.id(),
                 plan.jobName(),
                 plan.label(),
                 System.currentTimeMillis(),
                 inputs,
-                List.of(JobSchema.of(plan.job(), List.of())),
+                List.of(Code.of(plan.job(), "", List.of()).schema()),
                 parts.values().stream().flatMap(List::stream).toList());
+    }
+
+    /** An export may say what wrote the state that came as bytes. Otherwise an operator must vouch for the code that first uses it. */
+    private static List<StateNote> notesOfRawState(StageLayout stage, StartPositions start) {
+        List<StateNote> exported = IntStream.range(0, stage.takenAsBytes().isEmpty() ? 0 : stage.partitions())
+                .boxed()
+                .flatMap(own -> start.partsOf(stage, own).stream())
+                .flatMap(part -> part.notes().stream())
+                .toList();
+        return StateNote.union(
+                exported,
+                stage.takenAsBytes().stream()
+                        .filter(name -> exported.stream()
+                                .noneMatch(note ->
+                                        note.isForTheRest() || note.state().equals(name)))
+                        .map(UndeclaredStates::noteOfUnknown)
+                        .toList());
     }
 
     private static List<Checkpoint> filled(List<Checkpoint> parts, List<Layer> layers) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /** What an import may write for one stage, and where. Methods throw {@link IllegalArgumentException} for what it may not. */
 public final class StageLayout {
@@ -54,6 +55,7 @@ public final class StageLayout {
         }
     }
 
+    private final Set<String> takenAsBytes = new ConcurrentSkipListSet<>();
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
     private final int firstPartition;
@@ -122,7 +124,13 @@ public final class StageLayout {
             throw new IllegalArgumentException(
                     "the state '" + name + "' is kept by Tidewater itself, and cannot be given");
         }
+        takenAsBytes.add(name);
         return new State(new MapSpec<>(name, Codecs.BYTES, Codecs.BYTES), Optional.empty());
+    }
+
+    /** The names that have been {@linkplain #undeclared asked for}. */
+    Set<String> takenAsBytes() {
+        return takenAsBytes;
     }
 
     public void requireCanFire(Timer timer) {

@@ -498,6 +498,18 @@ class ImportTest {
     }
 
     @Test
+    void everyRangeNotesThatNothingSaysWhatWroteStateThatCameAsBytes() throws IOException {
+        String line =
+                "{'type':'value','stage':'users','key':'u','state':'old','value':{'base64':'AA=='}}".replace('\'', '"');
+        ExportFiles files = new ExportFiles(List.of(file("a", List.of(line))), Set.of("old"));
+
+        assertThat(export(write("raw", files, OFFSETS)))
+                .filteredOn(it -> it.contains("\"range\"") && it.contains("\"users\""))
+                .isNotEmpty()
+                .allMatch(it -> it.contains("{\"state\":\"old\",\"layout\":\"#unknown\""));
+    }
+
+    @Test
     void aTimerKeepsItsHold() throws IOException {
         String timer = "'domain':'processing_time','at':9,'tag':'','held_from':20,'held_until':25}".replace('\'', '"');
         String line = "{'type':'timer','stage':'users','key':'u',".replace('\'', '"') + timer;

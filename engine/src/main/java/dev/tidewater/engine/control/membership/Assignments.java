@@ -153,7 +153,8 @@ public final class Assignments {
                         member.resumptions(),
                         hungCallsFor(member, grants),
                         state.stop(),
-                        fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)));
+                        fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
+                        state.provenance().trustIn(member.code()));
                 Roster.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.CodecPrint;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
 import java.util.ArrayList;
@@ -79,7 +80,8 @@ final class Vetting {
                         .map(why -> "it differs from the code that the job was created with: " + why))
                 .or(() -> state.oneOfEachSchema()
                         .filter(member -> !member.code().schema().equals(code.schema()))
-                        .flatMap(member -> conflict(code.schema(), member).stream())
+                        .flatMap(
+                                member -> conflict(code.schema(), member).or(() -> changedCodec(code, member)).stream())
                         .findFirst());
     }
 
@@ -116,6 +118,17 @@ final class Vetting {
                 .filter(_ -> Compatibility.ofState(present, List.of(newcomer)).isPresent())
                 .or(() -> Compatibility.ofRecords(present, newcomer))
                 .or(() -> Compatibility.ofRecordsFrom(newcomer, present))
+                .map(why -> "it cannot work beside " + member.id() + ": " + why);
+    }
+
+    /** A spare has written nothing yet, but may be put to work at any time. */
+    private Optional<String> changedCodec(Code newcomer, Member member) {
+        if (state.provenance().isLatest(newcomer) || member.code().build().equals(newcomer.build())) {
+            return Optional.empty();
+        }
+        return CodecPrint.obstacle(
+                        newcomer.schema(),
+                        state.provenance().with(member.code()).writers())
                 .map(why -> "it cannot work beside " + member.id() + ": " + why);
     }
 

@@ -20,7 +20,9 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.CodecPrint;
 import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.EarlierRelease;
 import dev.tidewater.engine.schema.JobSchema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -197,6 +199,9 @@ public final class Restoration {
                     "it has the stages %s, but the savepoint has %s. A stage that is to read another topic must keep its name, with named(...)"
                             .formatted(stages, saved));
         }
-        return Compatibility.ofState(origin.schema(), writersOf(savepoint, origin));
+        List<JobSchema> writers = writersOf(savepoint, origin);
+        return Compatibility.ofState(origin.schema(), writers)
+                .or(() -> EarlierRelease.obstacleToChanged(origin.schema(), writers))
+                .or(() -> CodecPrint.obstacle(origin.schema(), writers));
     }
 }

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.Trust;
 import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.time.BoundedLateness;
@@ -42,7 +43,14 @@ public final class Stages {
     private final JobClock clock;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
-    public Stages(Job job, Code code, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
+    public Stages(
+            Job job,
+            Code code,
+            Trust trust,
+            Layout layout,
+            Loop loop,
+            JobClock clock,
+            IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         this.clock = clock;
@@ -52,7 +60,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         for (Stage<?, ?> stage : job.stages()) {
-            undeclared.add(new UndeclaredStates(stage, code));
+            undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
             calls.add(new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(

@@ -362,7 +362,9 @@ public final class Committer {
                 released.add(range);
             }
         }
-        Optional<Restatement> restated = restateIfDue(now);
+        NoteRoom notes = new NoteRoom();
+        Optional<Restatement> restated = restateIfDue(now, notes);
+        sections.replaceAll(notes::fit);
         List<JournalRecord.OutputBatch> batches = draft.seal();
         Commit commit = new Commit(
                 facilities.admission().term(),
@@ -469,14 +471,16 @@ public final class Committer {
         return bytes;
     }
 
-    private Optional<Restatement> restateIfDue(long now) {
+    private Optional<Restatement> restateIfDue(long now, NoteRoom notes) {
         if (!mustRestate && now - restatedNanos < settings.failureTimeout().toNanos() / 2) {
             return Optional.empty();
         }
         mustRestate = false;
         restatedNanos = now;
-        List<Checkpoint> checkpoints =
-                ranges.stream().flatMap(range -> range.restate().stream()).toList();
+        List<Checkpoint> checkpoints = ranges.stream()
+                .flatMap(range -> range.restate().stream())
+                .map(notes::fit)
+                .toList();
         Restatement next = new Restatement(checkpoints, facilities.shelf().settledBelow());
         // A failover needs these runs until a later restatement counts. If the store loses one, this disk has the last
         // copy.

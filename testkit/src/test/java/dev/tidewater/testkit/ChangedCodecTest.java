@@ -1,0 +1,193 @@
+package dev.tidewater.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.log.Provenance;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.JobSchema;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Upgrades that change a hand-written codec. Each version is compiled and loaded apart, as a job's jar is. */
+class ChangedCodecTest {
+    private static final String SOURCE = """
+            import dev.tidewater.api.*;
+            import java.util.function.*;
+
+            public class Meters {
+                enum Tariff { DAY, NIGHT }
+
+                record Meter(int used, int fed, Tariff tariff) {}
+
+                static Runnable logic() { return () -> System.gc(); }
+
+                static byte pack(int number) { return (byte) number; }
+
+                public static Codec<?> codec() { return codec(1, number -> number); }
+
+                static Codec<Meter> codec(int scale, IntUnaryOperator sign) {
+                    return new Codec<>() {
+                        public String format() { return "meter/1"; }
+
+                        public byte[] encode(Meter meter) {
+                            return new byte[] {pack(meter.used() * scale), pack(meter.fed()), pack(meter.tariff().ordinal())};
+                        }
+
+                        public Meter decode(byte[] bytes, int at, int length) {
+                            int first = sign.applyAsInt(bytes[at]) / scale;
+                            return new Meter(first, bytes[at + 1], Tariff.values()[bytes[at + 2]]);
+                        }
+                    };
+                }
+            }
+            """;
+
+    @TempDir
+    private Path directory;
+
+    private int versions;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int used, int fed  | int fed, int used
+            DAY, NIGHT         | NIGHT, DAY
+            (byte) number      | (byte) ~number
+            codec(1,           | codec(2,
+            number -> number   | number -> -number
+            first, bytes[at + 1] | bytes[at + 1], first
+            """)
+    void aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused(String before, String after) throws Exception {
+        Provenance running = ranAs(code(SOURCE));
+        Code changed = code(SOURCE.replace(before, after));
+
+        assertThat(running.obstacleTo(changed).orElse("")).contains("has changed", "--same-fields meter");
+        assertThat(running.obstacleTo(changed.withSameFields(List.of("meter")))).isEmpty();
+    }
+
+    @Test
+    void aCodecWhoseMeaningComesFromASettingIsRefusedWhenThatChanges() throws Exception {
+        String source = SOURCE.replace("(byte) number", "(byte) (number * Integer.getInteger(\"meters.scale\", 1))");
+        Provenance running = ranAs(code(source));
+        System.setProperty("meters.scale", "2");
+        Optional<String> refusal;
+        try {
+            refusal = running.obstacleTo(code(source));
+        } finally {
+            System.clearProperty("meters.scale");
+        }
+
+        KnownBug.expectFailure(
+                "K37",
+                "Expecting Optional to contain a value",
+                () -> assertThat(refusal).isPresent());
+    }
+
+    @Test
+    void editsThatTheCodecCannotReachNeedNothing() throws Exception {
+        String edited = SOURCE.replace(
+                        "return () -> System.gc();", "new Object() {};\n Runnable more = () -> {};\n return more;")
+                .replace("first", "renamed")
+                .replace("Tariff", "Rate");
+
+        assertThat(ranAs(code(SOURCE)).obstacleTo(code(edited))).isEmpty();
+    }
+
+    @Test
+    void norDoesANewFormatThatListsTheOld() throws Exception {
+        String next = SOURCE.replace("(byte) number", "(byte) ~number")
+                .replace(
+                        "\"meter/1\"; }",
+                        "\"meter/2\"; } public java.util.Set<String> olderFormats() { return java.util.Set.of(\"meter/1\"); }");
+
+        assertThat(ranAs(code(SOURCE)).obstacleTo(code(next))).isEmpty();
+    }
+
+    @Test
+    void anotherJarIsVouchedForOnceAfterAReleaseThatTookNoFingerprints() throws Exception {
+        Job job = declaring(compile(SOURCE));
+        Provenance earlier = ranAs(new Code("old", JobSchema.of(job, List.of()), List.of()));
+        Code other = Code.of(job, "other", List.of());
+
+        assertThat(earlier.obstacleTo(Code.of(job, "old", List.of()))).isEmpty();
+        assertThat(earlier.obstacleTo(other).orElse("")).contains("was not recorded");
+        assertThat(earlier.with(other.withSameFields(List.of("meter"))).obstacleTo(code(SOURCE)))
+                .isEmpty();
+    }
+
+    @Test
+    void aChangedCodecOfUndeclaredStateBlocksItsRange() throws Exception {
+        List<String> used = new ArrayList<>();
+        Job first = undeclared(compile(SOURCE), used);
+        Job second = undeclared(compile(SOURCE.replace("DAY, NIGHT", "NIGHT, DAY")), used);
+        Nodes nodes = new Nodes();
+        Nodes.Deployment job = nodes.new Deployment("test", first, "c:1");
+        Client client = job.controller("c:1").client();
+        job.worker("w:1").introduce(Code.of(first, "first", List.of()), Assertions::fail);
+        nodes.run(client);
+        job.log.add(new Partition("in", 0), new byte[] {'k'}, new byte[0]);
+        nodes.pass(Duration.ofMillis(200));
+
+        job.worker("w:2", second).introduce(Code.of(second, "second", List.of()), Assertions::fail);
+        nodes.await(client, status -> status.workers().size() == 2);
+        client.command(new Command.Drain("w1"), _ -> {});
+        nodes.await(client, status -> status.workers().size() == 1);
+        job.log.add(new Partition("in", 0), new byte[] {'k'}, new byte[0]);
+
+        nodes.await(client, status -> status.problems().toString().contains("--same-fields meter"));
+        assertThat(used).hasSize(1);
+    }
+
+    private static <T> Job undeclared(Codec<T> codec, List<String> used) {
+        return Job.reading("in", Codecs.STRING, Codecs.BYTES).process((key, _, context) -> {
+            context.state(new ValueSpec<>("meter", codec)).set(codec.decode(new byte[3], 0, 3));
+            used.add(key);
+        });
+    }
+
+    private static Provenance ranAs(Code code) {
+        return new Provenance(Optional.empty(), List.of(), Optional.empty()).with(code);
+    }
+
+    private Code code(String source) throws IOException, ReflectiveOperationException {
+        return Code.of(declaring(compile(source)), "build " + versions, List.of());
+    }
+
+    private static Job declaring(Codec<?> codec) {
+        return Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(new ValueSpec<>("meter", codec))
+                .process((_, _, _) -> {});
+    }
+
+    private Codec<?> compile(String source) throws IOException, ReflectiveOperationException {
+        Path classes = Files.createDirectory(directory.resolve("version-" + ++versions));
+        Path file = Files.writeString(classes.resolve("Meters.java"), source);
+        String api =
+                Codec.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(null, null, null, "-g", "-proc:none", "-cp", api, file.toString()))
+                .isZero();
+        ClassLoader loader = new URLClassLoader(new URL[] {classes.toUri().toURL()}, Codec.class.getClassLoader());
+        return (Codec<?>) loader.loadClass("Meters").getMethod("codec").invoke(null);
+    }
+}

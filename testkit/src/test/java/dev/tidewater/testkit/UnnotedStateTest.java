@@ -1,0 +1,162 @@
+package dev.tidewater.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.checkpoint.StateNote;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.schema.Trust;
+import dev.tidewater.engine.schema.UndeclaredStates;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+/** Undeclared state that no note describes. Each event counts in the state that its value names. */
+class UnnotedStateTest {
+    private static final int MANY = 100;
+
+    private final Nodes nodes = new Nodes();
+    private final List<Long> counts = new ArrayList<>();
+    private final Job counting = job(Codecs.LONG);
+    private final Nodes.Deployment job = nodes.new Deployment("test", counting, "c:1");
+    private final Client client = job.controller("c:1").client();
+    private int workers;
+
+    @Test
+    void theLastOfManyStatesIsNotMisreadByOtherCode() {
+        useManyStates();
+
+        moveTo(job(Codecs.KAFKA_LONG), "second");
+        send("s" + MANY);
+        awaitProblem("--same-fields in:undeclared");
+
+        moveTo(counting, "first");
+        nodes.await(() -> counts.size() == MANY + 1);
+        assertThat(counts.getLast()).isEqualTo(2);
+    }
+
+    @Test
+    void manyStatesNeverBlockTheCodeThatWroteThem() {
+        useManyStates();
+
+        nodes.kill("w:1");
+        start(counting, Code.of(counting, "first", List.of()));
+        send("s" + MANY);
+
+        nodes.await(() -> counts.size() == MANY + 1);
+        assertThat(counts.getLast()).isEqualTo(2);
+    }
+
+    @Test
+    void aBuildIsVouchedForOnceAndNotAtEachRestart() {
+        useManyStates();
+
+        moveTo(counting, "second", "in:undeclared");
+        moveTo(counting, "second");
+        send("s" + MANY);
+
+        nodes.await(() -> counts.size() == MANY + 1);
+    }
+
+    @Test
+    void afterAnEarlierReleaseOtherCodeMustBeVouchedForAndIsThenCompared() {
+        startAsEarlierRelease();
+        moveTo(counting, "old");
+
+        moveTo(counting, "second");
+        send("count");
+        awaitProblem("--same-fields count");
+        assertThat(counts).isEmpty();
+
+        moveTo(counting, "second", "count");
+        nodes.await(() -> counts.size() == 1);
+        nodes.pass(Duration.ofMillis(200));
+        moveTo(counting, "third");
+        send("count");
+        assertThat(counts).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void theJarThatRanOnTheEarlierReleaseNeedsNothing() {
+        startAsEarlierRelease();
+
+        moveTo(counting, "old");
+        send("one");
+        moveTo(counting, "old");
+        send("other");
+
+        assertThat(counts).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void stateThatWasImportedAsBytesIsUsedOnlyByCodeThatIsVouchedFor() {
+        Code code = Code.of(counting, "first", List.of());
+        List<StateNote> imported = List.of(UndeclaredStates.noteOfUnknown("count"));
+        ValueSpec<Long> count = new ValueSpec<>("count", Codecs.LONG);
+        UndeclaredStates unvouched = new UndeclaredStates(counting.stages().getFirst(), code, Trust.USUAL);
+        UndeclaredStates.OfRange vouched = new UndeclaredStates(
+                        counting.stages().getFirst(), code.withSameFields(List.of("count")), Trust.USUAL)
+                .ofRange(imported);
+
+        assertThat(unvouched.ofRange(imported).use(count).orElse("")).contains("--same-fields count");
+        assertThat(vouched.use(count)).isEmpty();
+        assertThat(unvouched.ofRange(StateNote.union(imported, vouched.drain())).use(count))
+                .isEmpty();
+    }
+
+    private void startAsEarlierRelease() {
+        start(
+                counting,
+                new Code(
+                        "old", new JobSchema(JobSchema.of(counting, List.of()).stages(), List.of(), false), List.of()));
+        nodes.run(client);
+    }
+
+    private void useManyStates() {
+        start(counting, Code.of(counting, "first", List.of()));
+        nodes.run(client);
+        for (int i = 1; i <= MANY; i++) {
+            send("s" + i);
+        }
+    }
+
+    private void awaitProblem(String words) {
+        nodes.await(client, status -> status.problems().toString().contains(words));
+    }
+
+    private void start(Job code, Code described) {
+        job.worker("w:" + ++workers, code).introduce(described, Assertions::fail);
+    }
+
+    private void moveTo(Job code, String build, String... sameFields) {
+        String old = "w" + workers;
+        start(code, Code.of(code, build, List.of()).withSameFields(List.of(sameFields)));
+        nodes.await(client, status -> status.workers().size() == 2);
+        client.command(new Command.Drain(old), _ -> {});
+        nodes.await(
+                client, status -> status.workers().size() == 1 && status.plan().finished());
+    }
+
+    private void send(String state) {
+        job.log.add(new Partition("in", 0), Codecs.STRING.encode("key"), Codecs.STRING.encode(state));
+        nodes.pass(Duration.ofMillis(200));
+    }
+
+    private Job job(Codec<Long> codec) {
+        return Job.reading("in", Codecs.STRING, Codecs.STRING).process((_, name, context) -> {
+            var state = context.state(new ValueSpec<>(name, codec));
+            long count = state.orElse(0L) + 1;
+            state.set(count);
+            counts.add(count);
+        });
+    }
+}
