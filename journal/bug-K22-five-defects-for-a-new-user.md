@@ -1,6 +1,6 @@
 # K22. Five defects that a new user meets
 
-**Open.** Rank 3, broken promise. A refused upgrade leaves its new topics behind, `up --bootstrap` creates a misspelt input, and a dead letter loses its record's headers. Check the topics after `up` and a refused upgrade, and fetch headers from the input at the dead letter's offset.
+**Open.** Rank 3, broken promise. A dead letter loses its record's headers. Fetch headers from the input at the dead letter's offset.
 
 ## How it showed
 Each was seen on real processes.
@@ -21,9 +21,11 @@ Each was seen on real processes.
 ## Fix
 Item 3 is fixed: a read of a job with no view gets a 400 that points to `--state`. Item 5 would be a new feature, and is among the README's limits.
 
-The others have not been tried. A new worker needs its topics before it can ask to be vetted, so item 1 means either joining first or deleting topics again, and deleting on somebody else's Kafka is worse than the bug.
-Item 2 needs a way to ask for an input to be created, since the benchmarks and many tests rely on that. Item 4 means carrying headers in `Records`, and binary header values in the journal.
+Item 1 is fixed: if the new code needs topics, `upgrade` starts its first worker with `--await-outputs`, and creates them only when `status` says that this worker has passed its checks.
+Item 2 is fixed: `up --bootstrap` refuses a missing input before it creates anything. That costs `--create-input` for those who relied on it, as the benchmarks and tests do. A controller with `--partitions` still creates every topic, as it is asked to.
+
+Item 4 means carrying headers in `Records`, and binary header values in the journal.
 
 ## Test
-`LocalClusterBugsIT.aJobWithNoViewDoesNotTellAReaderToTryAgain` was an expected failure before its fix. Three tests of that class still are: `aRefusedUpgradeCreatesNoTopic`, `upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka`
-and `aDeadLetterKeepsItsRecordsHeaders`.
+`LocalClusterBugsIT.aJobWithNoViewDoesNotTellAReaderToTryAgain` was an expected failure before its fix. So were `aRefusedUpgradeCreatesNoTopic` and `upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka`.
+`aDeadLetterKeepsItsRecordsHeaders` still is.

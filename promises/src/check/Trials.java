@@ -194,10 +194,18 @@ final class Trials {
         }
         boolean admitted = settled && node.life == life;
         if (admitted) {
+            // A one-way upgrade begins only while a second worker has the new code. It goes again, so that the first is alone.
+            Node second = others.getFirst();
+            int version = second.version;
+            second.version = node.version;
+            second.start();
+            await(180, () -> clients.status.path("spares").size() > 1);
             insist("repartition", "{\"action\":\"drain\",\"target\":\"" + faults.any(active) + "\"}");
             if (!await(60, () -> faults.active().contains(node))) {
                 note("trap-missed", node + " was given no ranges");
             }
+            second.kill();
+            second.version = version;
         }
         others.forEach(Node::start);
         return admitted;

@@ -17,15 +17,15 @@ public final class Labelling implements JobProvider {
     @Override
     public Job job(Parameters parameters) {
         String label = parameters.text("label", "none") + parameters.text("suffix", "");
-        Job job = labelling(parameters.text("input", "lines"), label);
-        return parameters.text("stages", "1").equals("1") ? job : job.then(labelling("more-lines", label));
+        Job job = labelling(parameters.text("input", "lines"), label, parameters.text("rejects", "rejects"));
+        return parameters.text("stages", "1").equals("1") ? job : job.then(labelling("more-lines", label, "rejects"));
     }
 
-    private static Job labelling(String input, String label) {
+    private static Job labelling(String input, String label, String rejects) {
         Output<String, String> labels = Output.appends(input + "-labels", Codecs.STRING, Codecs.STRING);
         return Job.reading(input, Codecs.STRING, Codecs.STRING)
                 .writing(labels)
-                .deadLetters("rejects")
+                .deadLetters(rejects)
                 .process((key, value, context) -> {
                     if (value.equals("bad")) {
                         throw new BadRecordException("it is bad");

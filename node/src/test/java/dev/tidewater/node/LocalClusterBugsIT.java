@@ -187,21 +187,23 @@ class LocalClusterBugsIT {
     @Order(1)
     void upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka() throws Exception {
         try (TestCluster guest = new TestCluster(directory.resolve("guest"))) {
-            guest.upCold(
-                            "--jar=" + jar,
-                            "--name=guest",
-                            "--param=input=lnies",
-                            "--bootstrap=" + bootstrap,
-                            "--kafka-config=" + cluster.directory().resolve("kafka.properties"),
-                            "--workers=1",
-                            "--spares=0",
-                            "--partitions=" + PARTITIONS,
-                            "--worker-heap=256m")
-                    .exitCode();
+            Run up = Run.tidewater(
+                    "up",
+                    "--dir=" + guest.directory(),
+                    "--jar=" + jar,
+                    "--name=guest",
+                    "--param=input=lnies",
+                    "--bootstrap=" + bootstrap,
+                    "--kafka-config=" + cluster.directory().resolve("kafka.properties"),
+                    "--workers=1",
+                    "--spares=0",
+                    "--partitions=" + PARTITIONS,
+                    "--worker-heap=256m");
+            assertThat(up.failsInOneLine()).contains("lnies", "--create-input");
         }
         Set<String> topics = topicsSeenBy(member);
 
-        KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("lnies"));
+        assertThat(topics).doesNotContain("lnies");
     }
 
     @Test
@@ -287,7 +289,11 @@ class LocalClusterBugsIT {
         assertThat(upgrade.output()).contains("stage");
         Set<String> topics = topicsSeenBy(member);
 
-        KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("more-lines"));
+        assertThat(topics).doesNotContain("more-lines");
+
+        inShell("LC_ALL=C.UTF-8 \"$@\"", "upgrade", "--param=rejects=other-rejects")
+                .succeeds();
+        assertThat(topicsSeenBy(member)).contains("other-rejects");
     }
 
     @Test

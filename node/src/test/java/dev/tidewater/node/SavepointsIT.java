@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.LocalCluster;
@@ -151,6 +152,14 @@ class SavepointsIT {
         assertThat(after.workers()).extracting(Status.Worker::pid).hasSize(2).doesNotContainAnyElementsOf(oldPids);
         assertThat(after.history()).extracting(PastPlan::reason).doesNotContain("failover");
         awaitSales("sales", Map.of());
+
+        // The first version cannot read the second's format, so this is the only way back.
+        RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(cluster.directory()).job());
+        List<SavepointInfo> taken = savepoints.list().stream()
+                .filter(info -> info.label().equals("before an upgrade"))
+                .toList();
+        assertThat(taken).singleElement().matches(SavepointInfo::isComplete);
+        savepoints.delete(taken.getFirst().id(), false);
     }
 
     @Test

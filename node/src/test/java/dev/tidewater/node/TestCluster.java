@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** A local cluster, driven through the launcher as an operator would. */
 record TestCluster(Path directory) implements AutoCloseable {
     Run run(Object... arguments) {
-        return Run.tidewater(Stream.concat(Stream.of(arguments), Stream.of("--dir", directory))
+        return Run.tidewater(Stream.concat(withInput(arguments[0], Stream.of(arguments)), Stream.of("--dir", directory))
                 .toArray());
     }
 
@@ -33,7 +33,13 @@ record TestCluster(Path directory) implements AutoCloseable {
         Stream<Object> command =
                 Stream.of("TIDEWATER_WARM_UP=0", Run.HOME.resolve("tidewater"), name, "--dir", directory);
         return new Run(
-                Path.of("env"), Stream.concat(command, Stream.of(arguments)).toArray());
+                Path.of("env"),
+                withInput(name, Stream.concat(command, Stream.of(arguments))).toArray());
+    }
+
+    /** Most tests leave it to {@code up} to create the job's input, on any Kafka. */
+    private static Stream<Object> withInput(Object name, Stream<Object> command) {
+        return name.equals("up") ? Stream.concat(command, Stream.of("--create-input")) : command;
     }
 
     /** Asks over HTTP, which is much quicker than starting a JVM. */

@@ -88,6 +88,12 @@ public final class KafkaTopics implements AutoCloseable {
         }
     }
 
+    /** Those of these topics that do not exist. */
+    public List<String> missingOf(List<String> names) {
+        var present = await("list its topics", admin.listTopics().names());
+        return names.stream().filter(name -> !present.contains(name)).toList();
+    }
+
     /** With as many replicas as are safe. */
     public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
         createMissing(topics, jobTopics, List.of(), partitions, OptionalInt.empty());

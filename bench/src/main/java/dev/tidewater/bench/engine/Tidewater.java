@@ -241,7 +241,7 @@ final class Tidewater implements Engine {
         up.addAll(spec.job().options());
         up.add("--partitions=" + spec.partitions());
         up.add("--unflushed");
-        spec.bootstrap().ifPresent(bootstrap -> up.add("--bootstrap=" + bootstrap));
+        spec.bootstrap().ifPresent(bootstrap -> up.addAll(List.of("--bootstrap=" + bootstrap, "--create-input")));
         if (spec.job().history().isPresent()) {
             up.addAll(importHistory(spec.job().history().get()));
         } else {

@@ -118,6 +118,7 @@ final class Leader implements Exchange.Handler {
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
+        overview.alsoReport(planning::problems);
         overview.alsoReport(journalReplacer::problems);
         overview.alsoReport(lostTails::problems);
         overview.alsoReport(audit::problems);

@@ -142,4 +142,9 @@ public record JobStatus(
             @Field(4) Stance stance,
             @Field(5) List<RangeStatus> ranges,
             @Field(6) Counters counters) {}
+
+    /** Begins the problem by which {@code upgrade} knows that it may create the new code's topics. */
+    public static String awaitsOutput(String worker) {
+        return "worker " + worker + " has passed its checks, and waits for its output";
+    }
 }

@@ -10,6 +10,7 @@ import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.local.LocalSecurity;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.JobChoice;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.setup.LoadedJob;
@@ -58,6 +59,9 @@ final class UpCommand implements Runnable {
     @Option(names = "--bootstrap", paramLabel = "HOST:PORT", description = "A Kafka to use. Default: start one.")
     private @Nullable String bootstrap;
 
+    @Option(names = "--create-input", description = "With --bootstrap: creates the job's input if it is missing.")
+    private boolean createInput;
+
     @Option(
             names = "--unflushed",
             description =
@@ -105,6 +109,10 @@ final class UpCommand implements Runnable {
         Overrides.apply(Settings.DEFAULTS, blueprint.settings());
         before.ifPresent(old -> requireSameData(old, blueprint));
         blueprint.security().check(blueprint.bootstrap().isEmpty());
+        blueprint
+                .bootstrap()
+                .filter(_ -> !createInput)
+                .ifPresent(kafka -> requireInputs(blueprint.security().accessTo(kafka), definition));
         // Nodes would wait for these to come up. Somebody who has just named them wants to hear that they are not.
         blueprint
                 .bootstrap()
@@ -117,6 +125,21 @@ final class UpCommand implements Runnable {
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
         output.print(status, () -> describe(status, definition));
+    }
+
+    /** On somebody's own Kafka a missing input is likely to be misspelt, and the job would wait on an empty topic for ever. */
+    private static void requireInputs(KafkaAccess kafka, Job definition) {
+        List<String> inputs = definition.stages().stream()
+                .filter(stage -> !stage.isInternal())
+                .map(Stage::input)
+                .filter(topic -> !definition.outputTopics().contains(topic))
+                .distinct()
+                .toList();
+        List<String> missing = Services.missingTopics(kafka, inputs);
+        if (!missing.isEmpty()) {
+            throw new ProblemException("the job reads " + String.join(" and ", missing)
+                    + ", which this Kafka does not have; correct the name, or give --create-input");
+        }
     }
 
     private static String describe(Status status, Job definition) {

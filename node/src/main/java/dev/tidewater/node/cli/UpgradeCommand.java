@@ -34,6 +34,9 @@ final class UpgradeCommand implements Runnable {
     @Option(names = "--same-fields", paramLabel = "NAME", description = JobOptions.SAME_FIELDS)
     private List<String> sameFields = List.of();
 
+    @Option(names = "--no-savepoint", description = "Takes none before an upgrade that the old code could not follow.")
+    private boolean noSavepoint;
+
     @Mixin
     private Output output;
 
@@ -54,7 +57,7 @@ final class UpgradeCommand implements Runnable {
                         Optional.empty(),
                         Optional.of(untried),
                         Optional.of(sameFields)));
-        new LocalCluster(directory).upgrade(choice, output.remarks()::println);
+        new LocalCluster(directory).upgrade(choice, !noSavepoint, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(
                 new Done.Upgraded(millis), () -> String.format(Locale.ROOT, "Upgraded in %.1f s.%n", millis / 1e3));

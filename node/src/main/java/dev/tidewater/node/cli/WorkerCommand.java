@@ -44,6 +44,11 @@ final class WorkerCommand implements Callable<Integer> {
             description = "How long it may take to hand over its ranges after SIGTERM. 0s exits at once. Default: 3m.")
     private Duration drainTimeout = Duration.ofMinutes(3);
 
+    @Option(
+            names = "--await-outputs",
+            description = "Asks to join although some of the job's topics are missing, and waits for its outputs.")
+    private boolean awaitOutputs;
+
     @Mixin
     private NodeOptions node;
 
@@ -54,7 +59,8 @@ final class WorkerCommand implements Callable<Integer> {
                 id,
                 directory.toAbsolutePath().normalize(),
                 Duration.ofSeconds(Math.max(0, warmUpSeconds)),
-                drainTimeout);
+                drainTimeout,
+                awaitOutputs);
         return Exit.DONE.code();
     }
 }

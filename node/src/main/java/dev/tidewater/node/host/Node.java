@@ -89,7 +89,8 @@ public final class Node {
     }
 
     /** Returns when the worker is dismissed. */
-    public static void runWorker(NodeConfig config, String id, Path directory, Duration warmUp, Duration drainTimeout)
+    public static void runWorker(
+            NodeConfig config, String id, Path directory, Duration warmUp, Duration drainTimeout, boolean awaitOutputs)
             throws IOException {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
@@ -102,7 +103,7 @@ public final class Node {
                             node.defences.peers(),
                             directory.resolve(WorkerDirectory.WARM_UP),
                             warmUp));
-            node.work(id, directory, disk, drill, drainTimeout);
+            node.work(id, directory, disk, drill, drainTimeout, awaitOutputs);
         }
     }
 
@@ -112,13 +113,21 @@ public final class Node {
         new Node(config, () -> {}).control(partitionsOfNewTopics, replicas, scaling);
     }
 
-    private void work(String id, Path directory, WorkerDirectory disk, Optional<WarmUp> drill, Duration drainTimeout) {
+    private void work(
+            String id,
+            Path directory,
+            WorkerDirectory disk,
+            Optional<WarmUp> drill,
+            Duration drainTimeout,
+            boolean awaitOutputs) {
         // It may read much bytecode, which must not hold up the loop.
         Code code = config.loaded().code();
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
-        Services.prepareTopics(config, Optional.empty(), OptionalInt.empty(), api::waitsFor);
+        if (!awaitOutputs) {
+            Services.prepareTopics(config, Optional.empty(), OptionalInt.empty(), api::waitsFor);
+        }
         Ports ports = ports(Services.openLog(config, loop), network, disk);
         WorkerInfo info = new WorkerInfo(
                 id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());

@@ -49,6 +49,19 @@ public final class Services {
                 });
     }
 
+    /** Those of these topics that do not exist. It does not wait for Kafka either. */
+    public static List<String> missingTopics(KafkaAccess access, List<String> names) {
+        Logs.start();
+        unreachable(access.bootstrap()).ifPresent(obstacle -> {
+            throw new ProblemException(obstacle);
+        });
+        try (KafkaTopics kafka = KafkaTopics.connect(access.clientConfig())) {
+            return kafka.missingOf(names);
+        } catch (KafkaSetupException e) {
+            throw new ProblemException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
     /** Throws unless the store answers now. */
     public static void requireStore(String location) {
         Logs.start();

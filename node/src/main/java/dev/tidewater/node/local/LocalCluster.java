@@ -1,6 +1,9 @@
 package dev.tidewater.node.local;
 
 import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;
@@ -8,6 +11,7 @@ import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.remote.UnavailableException;
+import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.JobChoice;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.setup.LoadedJob;
@@ -76,22 +80,38 @@ public final class LocalCluster {
     }
 
     /** Whatever the choice leaves out stays as it was. */
-    public void upgrade(JobChoice choice, Consumer<String> progress) {
+    public void upgrade(JobChoice choice, boolean mayTakeSavepoint, Consumer<String> progress) {
         // Fails if the cluster is down, before the lock would create its directory.
         job();
         directory.locked(() -> {
             ClusterRecord record = directory.read();
             Blueprint blueprint = record.blueprint();
             LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
-            Services.requireKafka(
-                    blueprint.security().accessTo(record, directory),
-                    loaded.name(),
-                    loaded.job(),
-                    blueprint.partitions(),
-                    blueprint.replicas());
-            new Upgrade(directory, loaded.choice(), this::job, progress).run();
+            KafkaAccess kafka = blueprint.security().accessTo(record, directory);
+            Runnable createTopics = () -> Services.requireKafka(
+                    kafka, loaded.name(), loaded.job(), blueprint.partitions(), blueprint.replicas());
+            boolean lacksTopics = !Services.missingTopics(kafka, new Topics(loaded.name()).usedBy(loaded.job()))
+                    .isEmpty();
+            if (!lacksTopics) {
+                // It only checks their settings.
+                createTopics.run();
+            }
+            boolean isOneWay = isOneWay(blueprint.job(), loaded);
+            new Upgrade(directory, loaded.choice(), this::job, progress)
+                    .run(Optional.of(createTopics).filter(_ -> lacksTopics), isOneWay, isOneWay && mayTakeSavepoint);
             return record;
         });
+    }
+
+    /** Whether the running code could not read what the new code writes. Code that cannot be loaded any more is taken not to. */
+    private boolean isOneWay(JobChoice running, LoadedJob next) {
+        try {
+            JobSchema old = Jobs.load(running, directory.root()).code().schema();
+            return Compatibility.ofState(old, List.of(old, next.code().schema()))
+                    .isPresent();
+        } catch (ProblemException _) {
+            return true;
+        }
     }
 
     /** Returns how many processes were running. */

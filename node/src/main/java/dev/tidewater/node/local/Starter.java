@@ -71,12 +71,14 @@ final class Starter {
     }
 
     /** Gives each the lowest id that is free, so that directories are reused. */
-    void startWorkers(int count) {
+    void startWorkers(int count, String... options) {
         int started = 0;
         for (int number = 1; started < count; number++) {
             String id = "w" + number;
             if (!record.isRunning(id)) {
-                startNode(id, Member.WORKER, "--id=" + id, "--dir=" + directory.worker(id));
+                List<String> own = new ArrayList<>(List.of("--id=" + id, "--dir=" + directory.worker(id)));
+                own.addAll(List.of(options));
+                startNode(id, Member.WORKER, own.toArray(String[]::new));
                 started++;
             }
         }

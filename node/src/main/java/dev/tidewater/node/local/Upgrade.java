@@ -1,11 +1,14 @@
 package dev.tidewater.node.local;
 
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.node.document.Repartition;
+import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.remote.RemoteJob;
+import dev.tidewater.node.remote.RemoteSavepoints;
 import dev.tidewater.node.remote.UnavailableException;
 import dev.tidewater.node.setup.JobChoice;
 import java.time.Duration;
@@ -40,10 +43,18 @@ final class Upgrade {
         this.progress = progress;
     }
 
-    void run() {
+    /**
+     * @param createTopics for those that the new code lacks, once the job has accepted it
+     * @param isOneWay whether the old workers could not take over from a new one
+     */
+    void run(Optional<Runnable> createTopics, boolean isOneWay, boolean savesFirst) {
         List<Member> old = before.alive(Member.WORKER);
-        Member first = admitFirst();
+        Member first = admitFirst(createTopics, savesFirst);
         progress.accept("The job has accepted the new code, on " + first.id() + ".");
+        if (isOneWay || status().wantedWorkers() > 1) {
+            // It can take over if the first dies, which the job insists on unless it has only one worker.
+            startWorker();
+        }
         // Spares go first, or a drain could hand its ranges to one that has the old code.
         for (Member worker : old) {
             if (status().spares().stream().anyMatch(spare -> spare.pid() == worker.pid())) {
@@ -61,6 +72,9 @@ final class Upgrade {
         while (starter.record().alive(Member.WORKER).size() < old.size()) {
             startWorker();
         }
+        if (starter.record().alive(Member.WORKER).size() > Math.max(1, old.size())) {
+            dismissOneSpare();
+        }
         for (Member controller : before.alive(Member.CONTROLLER)) {
             Stopper.stop(List.of(controller));
             starter.startServices();
@@ -70,9 +84,21 @@ final class Upgrade {
         }
     }
 
-    private Member admitFirst() {
+    private void dismissOneSpare() {
+        List<Status.Worker> spares = status().spares();
+        starter.started().stream()
+                .filter(worker -> spares.stream().anyMatch(spare -> spare.pid() == worker.pid()))
+                .findFirst()
+                .ifPresent(this::drain);
+    }
+
+    private Member admitFirst(Optional<Runnable> createTopics, boolean savesFirst) {
         try {
-            return startWorker();
+            Member first = createTopics.map(this::startBeforeTopics).orElseGet(this::startWorker);
+            if (savesFirst) {
+                takeSavepoint();
+            }
+            return first;
         } catch (ProblemException e) {
             starter.abandon();
             directory.write(before);
@@ -80,9 +106,44 @@ final class Upgrade {
         }
     }
 
+    private Member startBeforeTopics(Runnable createTopics) {
+        starter.startWorkers(1, "--await-outputs");
+        Member worker = starter.started().getLast();
+        String passed = JobStatus.awaitsOutput(worker.id());
+        await(
+                worker.id() + " to be checked",
+                PATIENCE,
+                () -> isListed(worker) || status().problems().stream().anyMatch(problem -> problem.startsWith(passed)));
+        createTopics.run();
+        return awaitJoining(worker);
+    }
+
+    /** It takes as long as the state needs. The new worker is still a spare, so the old code can read all of it. */
+    private void takeSavepoint() {
+        try {
+            RemoteSavepoints savepoints = new RemoteSavepoints(job.get());
+            String id = savepoints.take(Optional.of("before an upgrade"), false).id();
+            progress.accept("The old code cannot read what the new writes. Taking savepoint " + id + " to go back to.");
+            Supplier<SavepointInfo> latest = () -> Poll.whileUnavailable(PATIENCE, () -> savepoints.find(id));
+            while (!Poll.until(WARM_UP_PATIENCE, () -> !latest.get().isUnderWay())) {
+                latest.get().problem().ifPresent(problem -> progress.accept("  ! " + problem));
+            }
+            SavepointInfo info = latest.get();
+            if (!info.isComplete()) {
+                throw new ProblemException(info.problem().orElse(info.status()));
+            }
+        } catch (ProblemException e) {
+            throw new ProblemException(
+                    "no savepoint could be taken: " + e.getMessage() + ". To do without, give --no-savepoint", e);
+        }
+    }
+
     private Member startWorker() {
         starter.startWorkers(1);
-        Member worker = starter.started().getLast();
+        return awaitJoining(starter.started().getLast());
+    }
+
+    private Member awaitJoining(Member worker) {
         await(worker.id() + " to join", PATIENCE, () -> isListed(worker));
         Poll.until(
                 WARM_UP_PATIENCE,

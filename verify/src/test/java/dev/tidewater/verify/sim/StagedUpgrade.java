@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.jobs.Ledger;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -33,8 +34,21 @@ abstract class StagedUpgrade extends StagedJob {
         cluster.deploy(() -> new Cluster.Build(job, build, Assertions::fail), (_, why) -> Assertions.fail(why));
     }
 
-    /** Stops the spares, starts a worker with the code that is deployed, and drains an old worker into it. */
+    /** Leaves one worker with the code that is deployed at work, and no spare. A second lets that move begin, and then goes. */
     Machine upgradeOneWorker() {
+        Machine first = replaceSparesByOne();
+        Machine witness = cluster.addWorker("witness");
+        await("a second new worker", () -> having(JobStatus.Role.SPARE).contains("witness"));
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        carryOut(new Command.Drain(having(JobStatus.Role.ACTIVE).getFirst()));
+        Assertions.assertTrue(having(JobStatus.Role.ACTIVE).contains("first"));
+        witness.retire();
+        await("the second to go", () -> !having(JobStatus.Role.SPARE).contains("witness"));
+        return first;
+    }
+
+    /** Stops the spares, and starts one with the code that is deployed. */
+    Machine replaceSparesByOne() {
         List<String> spares = having(JobStatus.Role.SPARE);
         cluster.workers().stream()
                 .filter(worker -> spares.contains(worker.workerId()))
@@ -42,7 +56,6 @@ abstract class StagedUpgrade extends StagedJob {
         await("the spares to go", () -> having(JobStatus.Role.SPARE).isEmpty());
         Machine first = cluster.addWorker("first");
         await("the new worker", () -> having(JobStatus.Role.SPARE).contains("first"));
-        carryOut(new Command.Drain(having(JobStatus.Role.ACTIVE).getFirst()));
         return first;
     }
 

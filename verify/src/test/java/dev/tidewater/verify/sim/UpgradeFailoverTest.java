@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Timeline;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -86,6 +90,31 @@ class UpgradeFailoverTest {
             await("the failover", () -> having(Role.ACTIVE).contains("second"));
             serveEveryKey();
             assertThat(having(Role.ACTIVE)).hasSize(scenario.workers());
+        }
+
+        @Test
+        void aLoneWorkerWithTheNewCodeIsGivenNothingSoItsDeathStrandsNothing() {
+            startAndServeEveryKey();
+            deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
+            Machine first = replaceSparesByOne();
+            List<Result<Verdict>> verdicts = new ArrayList<>();
+            operator.client().command(new Command.Drain(having(Role.ACTIVE).getFirst()), verdicts::add);
+            await("the verdict", () -> !verdicts.isEmpty());
+            assertThat(verdicts.toString()).contains("start a second");
+
+            String old = having(Role.ACTIVE).getFirst();
+            cluster.workers().stream()
+                    .filter(worker -> worker.workerId().equals(old))
+                    .forEach(Machine::retire);
+            await("the failover", () -> !having(Role.ACTIVE).contains(old));
+            serveEveryKey();
+            assertThat(having(Role.SPARE)).contains("first");
+            assertThat(status().problems()).anyMatch(problem -> problem.contains("start a second"));
+            first.retire();
+            world.timeline().runFor(120 * Timeline.SECONDS);
+
+            assertThat(having(Role.ACTIVE)).isNotEmpty().doesNotContain("first");
+            assertThat(status().unowned()).isEmpty();
         }
 
         @Test

@@ -46,6 +46,9 @@ final class Vetting {
     /** The workers that go on asking, but cannot read the samples for their trial. */
     private final Map<String, Refusal> unreadable = new TreeMap<>();
 
+    /** The workers that have passed, but one of whose new outputs could not be found. */
+    private final Map<String, Refusal> lackingOutputs = new TreeMap<>();
+
     private long waitingUntilNanos = Long.MIN_VALUE;
 
     /** @param roots gives the checkpoints that the job's state is in, unless it cannot tell just now */
@@ -69,7 +72,7 @@ final class Vetting {
             join.unreadable().ifPresent(why -> unreadable.put(join.info().id(), new Refusal(why, context.nanos())));
             return false;
         }
-        return hasItsOutputs(join.code());
+        return hasItsOutputs(join.info().id(), join.code());
     }
 
     /** Must be asked again at the moment of admission, since other workers are admitted meanwhile. */
@@ -102,6 +105,12 @@ final class Vetting {
                                 + " cannot join, since it cannot read the state that its code is to be tried on: "
                                 + failure.reason()
                                 + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint"));
+        lackingOutputs
+                .values()
+                .removeIf(lack ->
+                        !isNew(lack.reason()) || context.nanos() - lack.nanos() > context.failureTimeoutNanos());
+        lackingOutputs.forEach(
+                (id, lack) -> problems.add(JobStatus.awaitsOutput(id) + " " + lack.reason() + "; create it"));
         state.members().stream()
                 .filter(member -> member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
                 .forEach(
@@ -173,12 +182,14 @@ final class Vetting {
     }
 
     /** New code may write new topics, and their sizes are fixed from then on like those of the first. */
-    private boolean hasItsOutputs(Code code) {
+    private boolean hasItsOutputs(String worker, Code code) {
         List<String> missing = code.outputs().stream().filter(this::isNew).toList();
         for (String topic : missing) {
             context.ports().log().countPartitions(topic, result -> {
                 if (result instanceof Result.Ok<Integer>(Integer count) && isNew(topic)) {
                     context.decisions().decide(new ControlEvent.OutputAdded(new Layout.Topic(topic, count)));
+                } else if (result instanceof Result.Failed<Integer>) {
+                    lackingOutputs.put(worker, new Refusal(topic, context.nanos()));
                 }
             });
         }

@@ -7,8 +7,11 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,11 +47,42 @@ final class Candidates {
     List<Term> idle(Role role, Stance stance) {
         boolean canChoose = roster.isAnyFit();
         return withRole(role)
-                .filter(member -> !state.isDismissed(member) && !state.isOutdated(member))
+                .filter(member -> !state.isDismissed(member) && !state.isOutdated(member) && !needsASecond(member))
                 .map(Member::term)
                 .filter(term -> roster.isResponsive(term) && roster.stanceOf(term) == stance)
                 .filter(term -> !roster.hasWrongStore(term) && (!canChoose || roster.isFit(term)))
                 .toList();
+    }
+
+    /** Says so if a spare is kept idle because it {@linkplain #needsASecond needs a second}. */
+    Optional<String> heldBack() {
+        return withRole(Role.SPARE)
+                .filter(member -> roster.isAlive(member.term()) && !state.isOutdated(member) && needsASecond(member))
+                .findFirst()
+                .map(member ->
+                        member.id() + " is given no ranges, since no other worker could read what it would write,"
+                                + " and take over if it died; start a second with the new code");
+    }
+
+    /**
+     * Whether it would begin a one-way upgrade with nobody to take over if it died. That is allowed only in a job of one worker, or
+     * if no old worker could do the work instead.
+     */
+    private boolean needsASecond(Member newcomer) {
+        JobSchema schema = newcomer.code().schema();
+        if (wanted() <= 1
+                || state.oneOfEachSchema().count() == 1
+                || state.provenance().writers().contains(schema)) {
+            return false;
+        }
+        List<JobSchema> writers = state.provenance().with(newcomer.code()).writers();
+        return staying().stream().anyMatch(term -> !isOutdated(term) && roster.isFit(term))
+                && state.members().stream()
+                        .filter(other -> !other.term().equals(newcomer.term()) && roster.isAlive(other.term()))
+                        .filter(other -> !state.isDismissed(other) && roster.stanceOf(other.term()) != Stance.STOPPING)
+                        .map(other -> other.code().schema())
+                        .distinct()
+                        .allMatch(other -> Compatibility.ofState(other, writers).isPresent());
     }
 
     List<Term> active() {

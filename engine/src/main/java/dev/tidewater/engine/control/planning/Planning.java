@@ -58,6 +58,10 @@ public final class Planning {
         return plans.preview(command);
     }
 
+    public List<String> problems() {
+        return plans.candidates().heldBack().stream().toList();
+    }
+
     public JobStatus.Capacity capacity() {
         return autopilot.capacity();
     }

@@ -123,6 +123,10 @@ final class Proposer {
         List<Term> workers = candidates.fill(active, active.size() + 1, List.of(Role.SPARE)).stream()
                 .filter(term -> !term.equals(drained))
                 .toList();
+        Optional<String> heldBack = candidates.heldBack().filter(_ -> workers.size() < active.size());
+        if (heldBack.isPresent()) {
+            return new Proposal.Impossible(heldBack.get());
+        }
         if (workers.isEmpty()) {
             return new Proposal.Impossible(id + " is the only worker; start another first");
         }
