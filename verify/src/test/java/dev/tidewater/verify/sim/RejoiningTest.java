@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import java.util.Optional;
 import java.util.Set;
@@ -35,7 +36,18 @@ class RejoiningTest extends StagedJob {
         operator.watch();
         putAllToWork();
         upgrader.useOnlyNewCode();
-        cluster.addWorker("new");
+        Machine upgraded = cluster.addWorker("new");
+        await("the new worker", () -> statusOf(upgraded).isPresent());
+        // A one-way upgrade begins only while a second worker has the new code.
+        Machine witness = cluster.addWorker("witness");
+        await("a second new worker", () -> statusOf(witness).isPresent());
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        operator.client().command(new Command.Rescale(cluster.workers().size() - 1), _ -> {});
+        await(
+                "the new code to work",
+                () -> statusOf(upgraded).filter(RejoiningTest::holdsRanges).isPresent());
+        witness.retire();
+        await("the second to go", () -> statusOf(witness).isEmpty());
         putAllToWork();
     }
 
