@@ -12,7 +12,6 @@ import dev.tidewater.adapters.tls.Authority;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
 import dev.tidewater.adapters.tls.Pem;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
@@ -189,21 +188,23 @@ class LocalClusterBugsIT {
     @Order(1)
     void upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka() throws Exception {
         try (TestCluster guest = new TestCluster(directory.resolve("guest"))) {
-            guest.upCold(
-                            "--jar=" + jar,
-                            "--name=guest",
-                            "--param=input=lnies",
-                            "--bootstrap=" + bootstrap,
-                            "--kafka-config=" + cluster.directory().resolve("kafka.properties"),
-                            "--workers=1",
-                            "--spares=0",
-                            "--partitions=" + PARTITIONS,
-                            "--worker-heap=256m")
-                    .exitCode();
+            Run up = Run.tidewater(
+                    "up",
+                    "--dir=" + guest.directory(),
+                    "--jar=" + jar,
+                    "--name=guest",
+                    "--param=input=lnies",
+                    "--bootstrap=" + bootstrap,
+                    "--kafka-config=" + cluster.directory().resolve("kafka.properties"),
+                    "--workers=1",
+                    "--spares=0",
+                    "--partitions=" + PARTITIONS,
+                    "--worker-heap=256m");
+            assertThat(up.failsInOneLine()).contains("lnies", "--create-input");
         }
         Set<String> topics = topicsSeenBy(member);
 
-        KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("lnies"));
+        assertThat(topics).doesNotContain("lnies");
     }
 
     @Test
@@ -289,7 +290,11 @@ class LocalClusterBugsIT {
         assertThat(upgrade.output()).contains("stage");
         Set<String> topics = topicsSeenBy(member);
 
-        KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("more-lines"));
+        assertThat(topics).doesNotContain("more-lines");
+
+        inShell("LC_ALL=C.UTF-8 \"$@\"", "upgrade", "--param=rejects=other-rejects")
+                .succeeds();
+        assertThat(topicsSeenBy(member)).contains("other-rejects");
     }
 
     @Test

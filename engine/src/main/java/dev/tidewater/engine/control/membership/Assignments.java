@@ -159,6 +159,7 @@ public final class Assignments {
                         hungCallsFor(member, grants),
                         state.stop(),
                         fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
+                        state.provenance().trustIn(member.code()),
                         heldRecords);
                 Roster.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
