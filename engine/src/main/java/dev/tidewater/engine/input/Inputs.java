@@ -136,7 +136,7 @@ public final class Inputs {
     public InputQueue open(Range range, long offsetHint) {
         PartitionCheck check = partitionCheck(range.partition());
         check.lookIfDue();
-        InputQueue queue = new InputQueue(range, offsetHint, check);
+        InputQueue queue = new InputQueue(range, offsetHint, check, ports.loop()::nanos);
         queue.answeredNanos = ports.loop().nanos();
         queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
                 .add(queue);
@@ -342,8 +342,15 @@ public final class Inputs {
                 }
                 onInput.run();
             };
-            if (result instanceof Result.Ok) {
-                check.admit(use);
+            if (result instanceof Result.Ok<Records>(Records records)) {
+                Rechecks.after(
+                        ports.log(),
+                        source,
+                        from.offset(),
+                        records,
+                        source.equals(layout.source(partition)) ? queues.getOrDefault(partition, List.of()) : List.of(),
+                        this::onFailure,
+                        () -> check.admit(use));
             } else {
                 use.run();
             }
