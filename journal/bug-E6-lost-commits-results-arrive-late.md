@@ -18,11 +18,11 @@ The repeat is now prevented wherever the worker could still send the batch, and 
   If the same process joins again, it goes on 20 s later. If nothing is heard, it waits until the term's stamps are too old to be taken. `status` says so, and `accept-loss` ends the wait.
 - **After any election, the leader asks the outputs again** every half of their limit on old stamps, until no stamp of the term can be taken. That is logged for up to 2,048 pairs of term and partition. The leader keeps 262,144 more in its memory, and the next leader does not know of those.
 
-It costs availability. A worker that is frozen, cut off or has lost power while its journal passes two leader epochs has its ranges down until it is back, or for twice the outputs' limit on old stamps, which is ten minutes by default.
-Two clean elections in a row look the same. A join and the control log have new fields, which an earlier build skips.
+It costs availability. A worker that is frozen, cut off or has lost power while its journal passes two leader epochs has its ranges down until it is back, or for the outputs' limit on old stamps, which is five minutes by default.
+Two clean elections in a row look the same. A first version waited twice as long, to allow for a journal's broker whose clock is ahead, and a sound job in the simulator then did not catch up in time. A repeat that such a clock lets in is now only reported. A join and the control log have new fields, which an earlier build skips.
 
 **What is left** is a batch that outlives its process, and a journal on which somebody has turned unclean elections on, which `status` reports. Take a job whose brokers and workers were all killed and started again, and one whose brokers lost power while a batch of its killed worker
-is held up outside that process. Every answer that the controller can get is the same in both until that batch arrives. So either every restart of a whole cluster takes ten minutes, or the second job repeats a result. The job goes on, and reports the repeat.
+is held up outside that process. Every answer that the controller can get is the same in both until that batch arrives. So either every restart of a whole cluster takes five minutes, or the second job repeats a result. The job goes on, and reports the repeat.
 
 The old producer cannot be fenced in the output instead. A batch with a higher producer epoch must have a record, which readers would see. A transaction marker needs rights on the whole cluster, and leaves a gap that blocks the next stage.
 
@@ -30,4 +30,4 @@ The old producer cannot be fenced in the output instead. A batch with a higher p
 `LostTailsTest.aPausedWorkersLostResultIsWaitedForAndNotDoubled` and `aLostCommitThatItsWorkerHadReportedIsALossWhateverTheOutputsSay` had the count 3 twice without the fix. `aLostCommitsResultThatArrivesAfterTheCheckIsNotDoubledInSilence`, which first showed the bug, now finds the report.
 Their neighbours show that sound jobs do not wait. `aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled` is expected to fail, and checks that the repeat is reported.
 
-On real processes, a lone Kafka 4.4 broker that was killed and started again took the journal from leader epoch 0 to 2. The failover of a frozen worker then waited, and `status` named 602 s. Five seconds after that worker was killed the job was healthy, with 3,000 of 3,000 results.
+On real processes, a lone Kafka 4.4 broker that was killed and started again took the journal from leader epoch 0 to 2. The failover of a frozen worker then waited, and `status` said so. Five seconds after that worker was killed the job was healthy, with 3,000 of 3,000 results.

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.commit;
 
+import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
 import java.time.Duration;
@@ -33,6 +34,13 @@ public final class StampLifetimes {
         }
     }
 
+    /** If the brokers' clocks agree, so that no stamp is ahead of the output's time. */
+    public Duration byAgreedClocks(String topic) {
+        return Duration.ofMillis(limitMillis.getOrDefault(topic, ASSUMED_LIMIT_MILLIS))
+                .plusMillis(2 * BrokerClock.TOLERANCE_MILLIS);
+    }
+
+    /** Even if the journal's broker was ahead. */
     public Duration of(String topic) {
         return LateBatches.wholeWait(limitMillis.getOrDefault(topic, ASSUMED_LIMIT_MILLIS));
     }

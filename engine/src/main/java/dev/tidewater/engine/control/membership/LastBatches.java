@@ -112,7 +112,10 @@ final class LastBatches {
     }
 
     private Duration wholeWait() {
-        return outputs().stream().map(lifetimes::of).max(Duration::compareTo).orElse(Duration.ZERO);
+        return outputs().stream()
+                .map(lifetimes::byAgreedClocks)
+                .max(Duration::compareTo)
+                .orElse(Duration.ZERO);
     }
 
     private List<String> outputs() {
