@@ -1,6 +1,6 @@
 # K36. In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 
-**Open.** Rank 3, outage. If both of the first two workers with the new code die during an upgrade that adds a state, a field or a format, its ranges wait until another starts, and a new format can be undone only from a savepoint. Have something restart dead workers, and take a savepoint before an upgrade by hand.
+**Open.** Rank 3, outage. If every worker with the new code dies during an upgrade that adds a state, a field or a format, its ranges wait until another starts, and a new format can be undone only from a savepoint. Have something restart dead workers, and take a savepoint before an upgrade by hand.
 
 ## How it showed
 One worker is upgraded to code with one more state, and is lost. Two minutes later its ranges still have no owner, although the old workers are well.
@@ -12,14 +12,21 @@ The old workers cannot read what the new code wrote, or would erase it, so `Upgr
 The ranges now go to [any spare that can read them](bug-C1-failover-in-mid-upgrade.md), and `status` says what they wait for. With no such worker, the only choices are to wait or to give a wrong answer,
 as [A10](bug-A10-old-workers-erase-a-new-field.md) did.
 
-So the case is now made rarer. A spare whose writes no other worker could read is given no ranges until a second can (`Candidates.needsASecond`). A `drain` that would need it is refused, a failover or a rolling restart uses the old workers meanwhile, and `status` says why.
-A job of one worker does not wait, nor does one with no fit old worker left. `upgrade` starts the second worker itself, also for a job of one, and takes a savepoint before the first move, so there is always a way back from a new format.
+So the case is now made rarer. A spare whose writes no other worker could read is given no ranges until a second can (`Candidates.needsASecond`). A `drain` that would need it is refused, and `status` says why.
+A job of one worker does not wait, nor does one that is [short of workers](bug-X21-lone-new-worker-is-never-used.md) or has no fit old worker left. `upgrade` starts the second worker itself, also for a job of one, and takes a savepoint before the first move, so there is always a way back from a new format.
 
-It costs a worker's share of capacity during a rolling restart, until the second new worker is up. A one-way change can no longer be tried on one worker without a spare. `upgrade` takes as much longer as a savepoint does, and the savepoint stays until it is deleted.
+A one-way change can no longer be tried on one worker without a spare. `upgrade` takes as much longer as a savepoint does, and the savepoint stays until it is deleted.
 
 What is left cannot be fixed by any choice of owner. Once new code has committed a value that only it can read, and every process with that code is dead, no live process can compute that key's next result.
-An `upgrade` that is interrupted before its savepoint is complete does not take another when it is run again.
+An `upgrade` that is interrupted before its savepoint is complete takes it when it is run again, since the cluster's directory notes that it is owed.
 
 ## Test
 `UpgradeFailoverTest.aLoneWorkerWithTheNewCodeIsGivenNothingSoItsDeathStrandsNothing` has the first reproduction, and `SavepointsIT` the savepoint.
 `UpgradeFailoverTest.everyRangeHasAnOwnerAgainAlthoughNoWorkerWithTheNewCodeIsLeft`, in which both new workers now die, is expected to fail.
+
+## Attacked
+The rule broke PR54 under a rescale and a failover, which is [X21](bug-X21-lone-new-worker-is-never-used.md). So a rolling restart, which stops an old worker before a second new one is there, again uses the first new worker alone.
+The refused `drain` breaks no promise. It changes nothing and says what to do, and PR66 allows an upgrade to be refused.
+
+An `upgrade` that was killed as its first worker started took no savepoint when it was run again, and so left no way back. `SavepointsIT` now interrupts its upgrade in that way.
+One-way upgrades on real processes, of jobs that began on `6bfbb9f` and on `8f8842b8`, took their savepoints and counted every event once.

@@ -35,7 +35,7 @@ The first two parts cost one field in checkpoints and in sections, which is empt
 It does not cover:
 - A meaning that comes from outside the codec. In run A a codec scales its numbers by a setting that it reads while it runs, and the operator changes that setting. In run B the operator does not. The jars, the objects at the start and the stored bytes are the same,
   so nothing that is compared at an upgrade can differ. The same holds for a mutable object that the codec holds, for annotations that a library reads, and for a function that takes the same number for another unit. The first two could be hashed in part, but caches and random seeds would then refuse sound code.
-- A state named `a.y` that an earlier release kept undeclared beside a declared `a.x`, and that is declared with another type later. It looks like a state that an operator has gained from a release, which must pass. Only the trial checks it.
+- A state that an earlier release kept undeclared under a name such as `a.x-others`, beside a declared `a.x`, and that is declared with another type later. Four such endings are those of states that operators have gained, which must pass. Only the trial checks it.
 
 ## Test
 `RecordUpgradeTest.aFieldOfUndeclaredStateIsNotErasedByAnUpgrade`, `UndeclaredStateTest` and `FieldChangesTest.aHandWrittenCodecThatWouldEraseWhatIsStoredIsRefusedUnlessItNamesTheOldFormat`. The first was an expected failure before the fix.
@@ -45,3 +45,10 @@ It does not cover:
 ## Attacked
 The tests fail when the comparison and the trial's rule are taken out. A refused event or timer blocks, even under `OnFailure.DEAD_LETTER` and if the function calls the record bad (`UndeclaredStateTest.aRefusedEventOrTimerIsNeverADeadLetter`).
 The trial refused a sound codec that encrypts, which is [X4](bug-X4-trial-refuses-a-codec-that-encrypts.md).
+
+Notes that did not fit blocked a sound job after a crash ([X20](bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md)), and a codec's constant that differs in each process grew the control state ([X22](bug-X22-codec-that-differs-in-each-process.md)).
+Any old undeclared `a.y` beside a declared `a.x` went unchecked. Now only the names that operators have really gained pass (`FieldChangesTest.soIsOneWhoseNameBeginsAsADeclaredOnesDoesUnlessAnOperatorHasGainedIt`).
+A job from a savepoint of `8f8842b8` blocked on each undeclared state with a hand-written codec in turn, although it had `--same-fields STAGE:undeclared`. That word now covers codecs that were not recorded
+(`ChangedCodecTest.oneWordCoversTheUndeclaredStateWhoseCodecsWereNotRecordedButNoneThatHasChanged`). Both tests fail without their fixes.
+
+Hashing on the worker's loop held. Six undeclared states whose codecs call Jackson kept one call for over 2 s on crowded cores. That counted as a slow call, and no worker was fenced. A codec compiled by another `javac` was not tried.

@@ -31,3 +31,7 @@ No generated class in the tests' libraries has a map of numbers. That was checke
 
 ## Attacked
 The tests fail when the refusal is taken out.
+
+On real processes, jobs with state of `6bfbb9f` and `8f8842b8` were stopped, and went on with this build and no option. So did `metering` of `6bfbb9f`, which also started from its savepoint with no `--same-fields`.
+From an old savepoint, a job with a hand-written codec was refused and one with undeclared state blocked, until each had the option that its message names. Both then had the right counts.
+That keeps PR67: the savepoint is restored. A changed job and an unchanged one look alike there, since the savepoint does not name its build, so doing without the word would bring this bug back.

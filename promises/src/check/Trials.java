@@ -194,18 +194,28 @@ final class Trials {
         }
         boolean admitted = settled && node.life == life;
         if (admitted) {
-            // A one-way upgrade begins only while a second worker has the new code. It goes again, so that the first is alone.
+            String drain = "{\"action\":\"drain\",\"target\":\"" + faults.any(active) + "\"}";
+            boolean needsASecond = insist("repartition", drain).body().contains("start a second");
+            // Only a one-way upgrade may be refused so. The second worker goes again, so that the first is alone.
             Node second = others.getFirst();
             int version = second.version;
-            second.version = node.version;
-            second.start();
-            await(180, () -> clients.status.path("spares").size() > 1);
-            insist("repartition", "{\"action\":\"drain\",\"target\":\"" + faults.any(active) + "\"}");
+            if (needsASecond) {
+                if (node.version == active.getFirst().version) {
+                    note("broken", "PR9 PR54: a drain into " + node + " was refused, although it has the same code");
+                }
+                await(180, () -> clients.status.path("spares").path(0).path("stance").asText().equals("warm"));
+                second.version = node.version;
+                second.start();
+                await(180, () -> clients.status.path("spares").size() > 1);
+                insist("repartition", drain);
+            }
             if (!await(60, () -> faults.active().contains(node))) {
                 note("trap-missed", node + " was given no ranges");
             }
-            second.kill();
-            second.version = version;
+            if (needsASecond) {
+                second.kill();
+                second.version = version;
+            }
         }
         others.forEach(Node::start);
         return admitted;

@@ -144,7 +144,14 @@ class SavepointsIT {
         List<Long> oldPids =
                 cluster.status().workers().stream().map(Status.Worker::pid).toList();
 
-        cluster.runCold("upgrade", "--jar", jarOf(Shop.Second.class)).succeeds();
+        Blueprint before = cluster.record().blueprint();
+        Path second = jarOf(Shop.Second.class);
+        // This one is killed as its first worker starts, so it leaves the savepoint to the next.
+        try (Run _ = cluster.runCold("upgrade", "--jar", second)) {
+            await().atMost(Run.PATIENCE).until(() -> !cluster.record().blueprint().equals(before));
+        }
+
+        cluster.runCold("upgrade", "--jar", second).succeeds();
         clock.close();
         producer.flush();
 

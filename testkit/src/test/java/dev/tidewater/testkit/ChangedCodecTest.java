@@ -13,6 +13,11 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.checkpoint.StateNote;
+import dev.tidewater.engine.schema.Trust;
+import dev.tidewater.engine.schema.UndeclaredStates;
+import dev.tidewater.engine.wire.WireFormat;
+import java.util.Base64;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -133,6 +138,43 @@ class ChangedCodecTest {
         assertThat(earlier.obstacleTo(other).orElse("")).contains("was not recorded");
         assertThat(earlier.with(other.withSameFields(List.of("meter"))).obstacleTo(code(SOURCE)))
                 .isEmpty();
+    }
+
+    @Test
+    void aCodecWithAFieldThatDiffersInEachProcessDoesNotGrowTheControlState() throws Exception {
+        String source = SOURCE.replace("public String format()", "final String id = java.util.UUID.randomUUID().toString(); public String format()");
+        Code first = Code.of(declaring(compile(source)), "one jar", List.of());
+        Code restarted = Code.of(declaring(compile(source)), "one jar", List.of());
+
+        assertThat(restarted.schema()).isNotEqualTo(first.schema());
+        assertThat(ranAs(first).obstacleTo(restarted)).isEmpty();
+        assertThat(ranAs(first).with(restarted).writers()).containsExactly(first.schema());
+    }
+
+    @Test
+    void oneWordCoversTheUndeclaredStateWhoseCodecsWereNotRecordedButNoneThatHasChanged() throws Exception {
+        ValueSpec<?> meter = new ValueSpec<>("meter", compile(SOURCE));
+        ValueSpec<?> changed = new ValueSpec<>("meter", compile(SOURCE.replace("DAY, NIGHT", "NIGHT, DAY")));
+        UndeclaredStates.OfRange first = rangeOf("first", List.of());
+        assertThat(first.use(meter)).isEmpty();
+        List<StateNote> recorded = first.drain();
+        List<StateNote> unrecorded = List.of(withoutPrints(recorded.getFirst()));
+
+        assertThat(rangeOf("second", unrecorded).use(meter).orElse("")).contains("was not recorded");
+        assertThat(rangeOf("second", unrecorded, "in:undeclared").use(meter)).isEmpty();
+        assertThat(rangeOf("second", recorded, "in:undeclared").use(changed).orElse("")).contains("has changed");
+    }
+
+    private static UndeclaredStates.OfRange rangeOf(String build, List<StateNote> notes, String... sameFields) {
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES).process((_, _, _) -> {});
+        Code code = Code.of(job, build, List.of()).withSameFields(List.of(sameFields));
+        return new UndeclaredStates(job.stages().getFirst(), code, Trust.USUAL).ofRange(notes);
+    }
+
+    private static StateNote withoutPrints(StateNote note) {
+        WireFormat<JobSchema> format = new WireFormat<>(JobSchema.class, 1);
+        JobSchema schema = format.decode(Base64.getDecoder().decode(note.layout())).withPrints(List.of());
+        return new StateNote(note.state(), Base64.getEncoder().encodeToString(format.encode(schema)), note.build());
     }
 
     @Test

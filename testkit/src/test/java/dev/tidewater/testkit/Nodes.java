@@ -49,6 +49,17 @@ final class Nodes {
     private final SplittableRandom random = new SplittableRandom(0);
     private final Map<Address, Lifetime> lives = new HashMap<>();
 
+    private final int partitions;
+
+    Nodes() {
+        this(1);
+    }
+
+    /** @param partitions of each of the jobs' topics */
+    Nodes(int partitions) {
+        this.partitions = partitions;
+    }
+
     /** One job, on a Kafka and a store of its own. */
     final class Deployment {
         /** As Kafka tells it now. */
@@ -63,7 +74,7 @@ final class Nodes {
         /** How long an append to the journal takes. */
         Duration journalDelay = Duration.ZERO;
 
-        final MemoryLog log = new MemoryLog(loop, 1, _ -> true) {
+        final MemoryLog log = new MemoryLog(loop, partitions, _ -> true) {
             @Override
             public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
                 if (Topics.isControlLog(partition.topic()) || (!holdsJournal && journalDelay.isZero())) {

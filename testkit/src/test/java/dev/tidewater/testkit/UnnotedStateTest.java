@@ -17,6 +17,8 @@ import dev.tidewater.engine.schema.UndeclaredStates;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import dev.tidewater.engine.KnownBug;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -111,6 +113,31 @@ class UnnotedStateTest {
         assertThat(vouched.use(count)).isEmpty();
         assertThat(unvouched.ofRange(StateNote.union(imported, vouched.drain())).use(count))
                 .isEmpty();
+    }
+
+    @Test
+    void aMergeOfRangesWithDifferentStatesBlocksNoUpgradedJob() {
+        List<StateNote> left = notesOfSome("a-count-of-the-left-");
+        List<StateNote> right = notesOfSome("a-count-of-the-right-");
+        ValueSpec<Long> count = new ValueSpec<>("a-count-of-the-right-0", Codecs.LONG);
+        assertThat(rangeOf("second", left).use(count)).isEmpty();
+        assertThat(rangeOf("second", right).use(count)).isEmpty();
+
+        Optional<String> refusal = rangeOf("second", StateNote.union(left, right)).use(count);
+
+        KnownBug.expectFailure("X20", "too much such state", () -> assertThat(refusal).isEmpty());
+    }
+
+    private List<StateNote> notesOfSome(String prefix) {
+        UndeclaredStates.OfRange range = rangeOf("first", List.of());
+        for (int i = 0; i < 25; i++) {
+            assertThat(range.use(new ValueSpec<>(prefix + i, Codecs.LONG))).isEmpty();
+        }
+        return range.drain();
+    }
+
+    private UndeclaredStates.OfRange rangeOf(String build, List<StateNote> notes) {
+        return new UndeclaredStates(counting.stages().getFirst(), Code.of(counting, build, List.of()), Trust.USUAL).ofRange(notes);
     }
 
     private void startAsEarlierRelease() {

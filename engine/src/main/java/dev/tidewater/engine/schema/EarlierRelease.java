@@ -3,6 +3,7 @@ package dev.tidewater.engine.schema;
 import dev.tidewater.engine.schema.JobSchema.StageSchema;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +12,10 @@ import java.util.stream.Stream;
  * The build that was at work needs no comparison. For any other an operator must vouch.
  */
 public final class EarlierRelease {
+    /** The states that operators have gained since, which are named {@code operator.part}. */
+    private static final Pattern GAINED =
+            Pattern.compile(".+\\.(held-changes|waiting-sorted|[^.]+-others|[^.]+-progress)");
+
     private EarlierRelease() {}
 
     /** Why changed code must not follow these writers, if it must not. All must have the same stages. */
@@ -45,13 +50,14 @@ public final class EarlierRelease {
         return writers.stream().anyMatch(writer -> !writer.namesLostFields());
     }
 
-    /** An operator's states are named {@code operator.part}, and it may gain one from a release without anybody's word. */
+    /** An operator gains a state from a release without anybody's word. */
     private static boolean mayHaveBeenUndeclared(String state, int index, List<JobSchema> writers) {
         String operator = state.substring(0, state.lastIndexOf('.') + 1);
+        boolean mayBeGained = GAINED.matcher(state).matches();
         return isAmong(writers)
                 && writers.stream()
                         .flatMap(writer -> namesOf(writer.stages().get(index)))
-                        .noneMatch(name -> name.equals(state) || (!operator.isEmpty() && name.startsWith(operator)));
+                        .noneMatch(name -> name.equals(state) || (mayBeGained && name.startsWith(operator)));
     }
 
     private static boolean hasUnknownSides(StageSchema stage, int index, List<JobSchema> writers) {

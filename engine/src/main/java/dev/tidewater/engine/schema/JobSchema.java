@@ -219,7 +219,7 @@ public record JobSchema(
         this(stages, abandoned, namesLostFields, List.of(), List.of());
     }
 
-    JobSchema withPrints(List<CodecPrint> taken) {
+    public JobSchema withPrints(List<CodecPrint> taken) {
         return new JobSchema(stages, abandoned, namesLostFields, sameFields, List.copyOf(taken));
     }
 

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Upgrades that change the fields of stored values and keys. */
@@ -406,6 +407,26 @@ class FieldChangesTest {
         assertThat(refusalBy(runningAs("old", ofEarlierBuild(none), vouched), "new", declaring))
                 .isEmpty();
         assertThat(refusalBy(runningAs("old", none), "new", declaring)).isEmpty();
+    }
+
+    @Test
+    void soIsOneWhoseNameBeginsAsADeclaredOnesDoesUnlessAnOperatorHasGainedIt() {
+        Provenance saved = restored(ofEarlierBuild(counters("a.x")));
+
+        assertThat(refusalBy(saved, "new", counters("a.x", "a.y"))).contains("--same-fields a.y");
+        assertThat(refusalBy(
+                        saved,
+                        "new",
+                        counters("a.x", "a.x-others", "a.x-progress", "a.held-changes", "a.waiting-sorted")))
+                .isEmpty();
+    }
+
+    private static JobSchema counters(String... names) {
+        return schemaOf(Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(Stream.of(names)
+                        .map(name -> new ValueSpec<>(name, Codecs.LONG))
+                        .toArray(StateSpec[]::new))
+                .process((_, _, _) -> {}));
     }
 
     private static Provenance restored(JobSchema... writers) {

@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 final class Upgrade {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration WARM_UP_PATIENCE = Duration.ofSeconds(30);
+    private static final String LABEL = "before an upgrade";
 
     private final ClusterDirectory directory;
     private final ClusterRecord before;
@@ -93,15 +94,19 @@ final class Upgrade {
     }
 
     private Member admitFirst(Optional<Runnable> createTopics, boolean savesFirst) {
+        boolean owedBefore = directory.owesSavepoint();
+        directory.setOwesSavepoint(savesFirst);
         try {
             Member first = createTopics.map(this::startBeforeTopics).orElseGet(this::startWorker);
             if (savesFirst) {
                 takeSavepoint();
+                directory.setOwesSavepoint(false);
             }
             return first;
         } catch (ProblemException e) {
             starter.abandon();
             directory.write(before);
+            directory.setOwesSavepoint(owedBefore);
             throw new ProblemException("nothing was changed: " + e.getMessage(), e);
         }
     }
@@ -122,7 +127,12 @@ final class Upgrade {
     private void takeSavepoint() {
         try {
             RemoteSavepoints savepoints = new RemoteSavepoints(job.get());
-            String id = savepoints.take(Optional.of("before an upgrade"), false).id();
+            String id = savepoints.list().stream()
+                    // A job takes one at a time, and an upgrade that was interrupted may have begun it.
+                    .filter(info -> info.isUnderWay() && info.label().equals(LABEL))
+                    .findFirst()
+                    .orElseGet(() -> savepoints.take(Optional.of(LABEL), false))
+                    .id();
             progress.accept("The old code cannot read what the new writes. Taking savepoint " + id + " to go back to.");
             Supplier<SavepointInfo> latest = () -> Poll.whileUnavailable(PATIENCE, () -> savepoints.find(id));
             while (!Poll.until(WARM_UP_PATIENCE, () -> !latest.get().isUnderWay())) {

@@ -102,11 +102,6 @@ class UpgradeFailoverTest {
             await("the verdict", () -> !verdicts.isEmpty());
             assertThat(verdicts.toString()).contains("start a second");
 
-            String old = having(Role.ACTIVE).getFirst();
-            cluster.workers().stream()
-                    .filter(worker -> worker.workerId().equals(old))
-                    .forEach(Machine::retire);
-            await("the failover", () -> !having(Role.ACTIVE).contains(old));
             serveEveryKey();
             assertThat(having(Role.SPARE)).contains("first");
             assertThat(status().problems()).anyMatch(problem -> problem.contains("start a second"));
@@ -115,6 +110,35 @@ class UpgradeFailoverTest {
 
             assertThat(having(Role.ACTIVE)).isNotEmpty().doesNotContain("first");
             assertThat(status().unowned()).isEmpty();
+        }
+
+        @Test
+        void butItTakesThePlaceOfAnOldWorkerThatDies() {
+            startAndServeEveryKey();
+            deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
+            var _ = replaceSparesByOne();
+
+            String old = having(Role.ACTIVE).getFirst();
+            cluster.workers().stream()
+                    .filter(worker -> worker.workerId().equals(old))
+                    .forEach(Machine::retire);
+            world.timeline().runFor(120 * Timeline.SECONDS);
+
+            assertThat(having(Role.ACTIVE)).hasSize(scenario.workers()).contains("first");
+            serveEveryKey();
+        }
+
+        @Test
+        void andARescaleThatNeedsItEndsWithAllItsWorkers() {
+            startAndServeEveryKey();
+            deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
+            var _ = replaceSparesByOne();
+
+            operator.client().command(new Command.Rescale(scenario.workers() + 1), _ -> {});
+            world.timeline().runFor(120 * Timeline.SECONDS);
+
+            assertThat(having(Role.ACTIVE)).hasSize(scenario.workers() + 1);
+            serveEveryKey();
         }
 
         @Test

@@ -40,7 +40,7 @@ public record Provenance(
     public Provenance with(Code code) {
         return new Provenance(
                 origin,
-                Stream.concat(writers.stream(), Stream.of(code.schema()))
+                isKnownButForPrints(code) ? writers : Stream.concat(writers.stream(), Stream.of(code.schema()))
                         .distinct()
                         .toList(),
                 Optional.of(code.build()),
@@ -70,6 +70,12 @@ public record Provenance(
     public Optional<Trust> trustIn(Code code) {
         return Optional.of(new Trust(mayLackNotesFor(code), vouchedFor(code)))
                 .filter(trust -> !trust.equals(Trust.USUAL));
+    }
+
+    /** A codec may hold a constant that differs in each process, and each worker of one build would then add a writer for good. */
+    private boolean isKnownButForPrints(Code code) {
+        return isLatest(code)
+                && writers.stream().anyMatch(writer -> !writer.prints().isEmpty() && writer.withPrints(code.schema().prints()).equals(code.schema()));
     }
 
     private List<String> vouchedFor(Code code) {

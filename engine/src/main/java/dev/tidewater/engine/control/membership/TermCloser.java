@@ -304,7 +304,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (commit.restatement().isPresent()) {
             commit.restatement()
                     .get()
-                    .checkpoints()
+                    .wholeCheckpoints()
                     .forEach(checkpoint -> checkpoints.put(checkpoint.epoch(), checkpoint));
             return;
         }

@@ -65,8 +65,8 @@ final class Candidates {
     }
 
     /**
-     * Whether it would begin a one-way upgrade with nobody to take over if it died. That is allowed only in a job of one worker, or
-     * if no old worker could do the work instead.
+     * Whether it would begin a one-way upgrade with nobody to take over if it died. That is allowed only in a job of one worker, if
+     * the job is short of workers, or if no old worker could do the work instead.
      */
     private boolean needsASecond(Member newcomer) {
         JobSchema schema = newcomer.code().schema();
@@ -76,7 +76,9 @@ final class Candidates {
             return false;
         }
         List<JobSchema> writers = state.provenance().with(newcomer.code()).writers();
-        return staying().stream().anyMatch(term -> !isOutdated(term) && roster.isFit(term))
+        List<Term> staying = staying();
+        return staying.size() >= wanted()
+                && staying.stream().anyMatch(term -> !isOutdated(term) && roster.isFit(term))
                 && state.members().stream()
                         .filter(other -> !other.term().equals(newcomer.term()) && roster.isAlive(other.term()))
                         .filter(other -> !state.isDismissed(other) && roster.stanceOf(other.term()) != Stance.STOPPING)

@@ -493,11 +493,9 @@ public final class Committer {
         }
         mustRestate = false;
         restatedNanos = now;
-        List<Checkpoint> checkpoints = ranges.stream()
-                .flatMap(range -> range.restate().stream())
-                .map(notes::fit)
-                .toList();
-        Restatement next = new Restatement(checkpoints, facilities.shelf().settledBelow());
+        List<Checkpoint> checkpoints =
+                ranges.stream().flatMap(range -> range.restate().stream()).toList();
+        Restatement next = notes.restate(checkpoints, facilities.shelf().settledBelow());
         // A failover needs these runs until a later restatement counts. If the store loses one, this disk has the last
         // copy.
         runsOf(next).forEach(facilities.shelf()::hold);

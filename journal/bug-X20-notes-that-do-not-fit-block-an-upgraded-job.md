@@ -1,0 +1,19 @@
+# X20. Notes that did not fit blocked an upgraded job after a crash or a merge
+
+**Open.** Rank 3, outage. After an upgrade, a job whose keys have undeclared states of different names, more than about 25 in all, can block at a merge or a crash until you vouch for it. Declare the state, or give `--same-fields STAGE:undeclared` at each upgrade.
+
+## How it showed
+A worker with 400 ranges and 20 undeclared states is upgraded to code that keeps them as they are, and works. It is killed. A part of its ranges then block on the next worker with the same code.
+
+## Cause
+[K37](bug-K37-unchecked-state.md) limits the notes of a commit to 768 kB, and those of a range to 4 kB. What does not fit becomes one note that names the build which wrote it, and that blocks every other build, including the one at work.
+
+## Fix
+A restatement now has one copy of the notes that did not fit, and each range's indexes into it (`NoteRoom.restate`). Whoever closes the term puts them back. That covers any number of ranges, as long as their different notes come to 128 kB.
+It costs two fields in a restatement, which are empty below 768 kB. An earlier build skips them, and finds the summary as before.
+
+What is left needs ranges whose notes differ, as they do if a job makes up its states' names while it runs. A merge of two whose notes together pass 4 kB still drops some, and so does a crash with over 128 kB of different notes.
+Nothing has been tried for that. Once a note is gone the block is the only safe answer, so the direction is to keep the notes in the range's own state, where they need no limit.
+
+## Test
+`ManyNotesTest.aCrashAfterAnUpgradeBlocksNothing` fails without the fix. `UnnotedStateTest.aMergeOfRangesWithDifferentStatesBlocksNoUpgradedJob` is expected to fail.
