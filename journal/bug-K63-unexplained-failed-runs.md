@@ -8,7 +8,7 @@
 - [Seed 784039](warm-up-on-real-input.md) caught up too late.
 - At `6bfbb9f`, seeds 7310001 (`--operations`) and 7310003 (`--disasters --tls`) had not caught up 120 s after a storm of four minutes. Both were working through a backlog, on four cores, and caught up with every answer right once the load had stopped.
 
-At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-checks.md#runs-of-tidewater-chaos) on crowded cores. Their stores were too large at rest, which the fix of K20 may have mended. They have not been run since.
+At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-checks.md#runs-of-tidewater-chaos) on crowded cores. Their stores were too large at rest, which the fix of K20 may have mended. Both were [run again](promise-checks.md#runs-of-tidewater-chaos) after it, on three crowded cores, and P7 held in both. Seed 9401 still failed P5, and seed 9404 was late in the drill with a slow follower. Neither delay was traced.
 
 `WarmUpTest.inputThatComesLateReachesEveryStageAndItsTimersButNoService` timed out three times at a load average of about 200. The warm-up's threads have the lowest priority, so we think that they starved. It takes about 25 s otherwise.
 

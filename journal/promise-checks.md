@@ -83,6 +83,8 @@ They are of `9d58f61` unless a row says otherwise. All but the one in CI shared 
 | `--operations --duration 2m --rate 500` | 9403 | Passed. |
 | `--job shop --operations --duration 1m`, small | 9404 | **Failed** P5 and P7. It had not caught up 120 s after its storm, which ended in blocked outputs and their remedies, so its drills did not run. At rest the store had 4.4 MB where 3.9 are allowed, for a savepoint of 0.12 MB, as in seed 9401. |
 | `--operation=slow-follower,small-batches --duration 10s`, small, on `504c9d45` | 9405 | Passed. |
+| the options of seed 9404, with the fixes of Q8 and K65, on three cores at a load average of 85 to 130 | 9404 | **Failed** P15, in 1 of 42 checks: 678 results had not come 120 s into the drill with a slow follower, while some outputs took over 15 s to acknowledge. P5 and P7 held, with 171,407 events and 23 faults. |
+| the options of seed 9401, in the same way | 9401 | **Failed** P5: 25,875 results had not come 120 s after the storm. They all came later. P7 held, with 76,318 events and 24 faults. |
 | `--tls`, on `504c9d45` | 816141 | Passed. The same seed had failed P5 and P7 at a load average of 170, when the job did not start within 120 s. |
 | the shop run of `ChaosIT`, in a full CI on about `dd3a7aa8` | 1 | **Failed** P5 at a load average of about 200: one starved worker was 2,914 outputs behind after 120 s. |
 
