@@ -1,21 +1,32 @@
-# H2. A held-back batch stays good for too long if a node and the journal's broker share a wrong clock
+# H2. A held-back batch stayed good for too long if a node and the journal's broker shared a wrong clock
 
-**Open.** Rank 3, wrong answer. If a worker's clock and that of the journal's broker are both over five minutes ahead of an output's broker, a batch that a cut holds back can arrive after `resume-output --skip` has given it up, or, if they are a day ahead and it is held for a day, be written twice. Keep the brokers' clocks in step, and before a skip make sure that the dead worker's machine is off.
+**Fixed.** Rank 3, wrong answer.
 
 ## How it showed
 In the simulator, a worker and the journal's broker were twenty minutes ahead, as if they shared a machine. The worker's batch was held in its socket, and an operator skipped it. It came after its successor's record.
-The repeat is the same fault with the lead of [K29](bug-K29-a-brokers-wrong-clock.md), and was not run.
+If the two were a day ahead and the batch was held for a day, it was written twice.
 
 ## Cause
-Only its stamp stops a late batch, and a stamp is checked against two clocks. Neither is that of the output's broker, which judges it.
+Only its stamp stops a late batch, and a stamp was checked against two clocks. Neither was that of the output's broker, which judges it.
 
 ## Fix
-None was found. These were weighed, and none was built:
-- `message.timestamp.after.max.ms` is judged when the batch arrives, and by then the stamp is no longer ahead.
-- A broker tells its time only in answer to a write. A real record cannot be the probe, since the probe can be held back too. A record of the job's own would reach consumers if the topic had just lost its limit.
-- A longer wait for a skip covers a greater lead, but no wait covers every lead.
+The Kafka client now reads the clock of each broker that it publishes to, and lowers a stamp that is over two seconds ahead of that broker. No other clock matters, so any number of them may be wrong.
 
-A third clock, such as the controller's, would help unless that shares the machine too. The direction is a write to a topic of the job's own that the output's broker leads.
+Kafka has no request for the time, but a broker that refuses a stamp says which stamps it would take just then. So the client sends it one record from 1970. That batch also has a producer epoch of -2, which Kafka refuses
+after it has checked the stamp. It is therefore never written, even if it is held up until the topic has lost its limit. A write to one of the job's own topics was weighed, but the output's broker may lead none of them.
+
+A reading is carried forward by the monotonic clock, and it vouches only for evidence that came after it. Otherwise a machine that was frozen between the two would find its wrong stamp right.
+A worker reads the clocks when it checks its outputs' settings, and again each hour. A batch for a broker that had not been read is not sent, and its publisher searches.
+
+What it cost:
+- Each reading is a refused write, so the broker logs an `InvalidTimestampException` as an error and counts a failed request. That is once an hour for each node and broker, and once a minute while stamps are being lowered.
+- A controller's first batch for a broker costs a second search. So does a worker's, if that broker led none of its outputs when it last looked.
+- It relies on the wording of Kafka's refusal, which is tested on 3.9 and 4.4. Under another wording outputs stall, and `status` says why.
+- No stored format changed.
+
+A broker whose own clock is set back after it was read keeps batches good for that much longer, as it always did. A topic that has no limit on old stamps tells no time, and no stamp protects it anyway.
 
 ## Test
-`LateOutputTest.aSkippedRecordDoesNotComeLateThoughItsNodeSharedAWrongClockWithTheJournalsBroker` is expected to fail.
+`LateOutputTest.aSkippedRecordDoesNotComeLateThoughItsNodeSharedAWrongClockWithTheJournalsBroker` first showed the bug, and now passes with the same assertion.
+`HeldBackOutputTest.aBatchIsNotTakenTwiceThoughItsNodeAndTheJournalsBrokerWereBothADayAhead` has the repeat, behind a cut and in a frozen machine. All three fail if stamps are not lowered.
+`LogContract.aStampThatIsAheadOfTheOutputsBrokerIsLoweredAndReadingItsClockWritesNothing` and `KafkaLogIT.theBatchThatAsksForABrokersTimeIsNotWrittenEvenIfItsStampIsTaken` hold Kafka 3.9 and 4.4 to it.

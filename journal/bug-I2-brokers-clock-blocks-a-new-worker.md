@@ -1,15 +1,22 @@
-# I2. One broker's wrong clock stops a job with a time to live once a worker restarts
+# I2. One broker's wrong clock stopped a job with a time to live once a worker restarted
 
-**Open.** Rank 3, outage. While the clock of the broker that leads a worker's journal is a second or more wrong, a worker that starts or rejoins blocks every call that uses a time to live in processing time, though its own clock is right. Keep the brokers' clocks set; the job goes on by itself, with the right results, once that clock is.
+**Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [K3](bug-K3-clock-jump-expires-state.md), in the simulator. The brokers' time went two seconds wrong, and the job went on. Then its worker was restarted, and gave no result until the clock was set.
+It was found in an attack on [K3](bug-K3-clock-jump-expires-state.md), in the simulator. The time of the journal's broker went two seconds wrong, and the job went on. Then its worker was restarted, and gave no result until the clock was set.
 
 ## Cause
-A term that has never seen the two clocks agree cannot tell which is wrong. `status` suggests stopping the worker, which helps only if its successor's journal is on another broker.
+A term that has never seen the two clocks agree could not tell which is wrong, and asked nobody else.
 
 ## Fix
-Nothing has been tried. The block is what keeps the answer right. A third opinion would end it, such as the time of a broker that does not lead the journal.
+Such a term now appends a probe to one journal partition of each broker, and compares the stamps on the answers with its own clock. If at least two brokers agree with it, and they are most of those that answer,
+its clock counts as right, just as if its journal's broker had once agreed. One broker is not enough, since it may share the worker's machine. For that reason the controller's clock is not asked either.
+
+It costs nothing while the clocks agree. A worker in doubt asks at once, and in the end every 15 s. A worker whose partition gets the probe reads it back before its next commit counts. No format changed.
+
+The worker still waits if fewer than two brokers vouch for it, as when its own clock is the wrong one, or another of three brokers is down. With one right broker against one wrong one, nothing tells that run from one in which
+the worker shares a wrong clock with the broker that agrees. It goes on by itself when the third broker is back.
 
 ## Test
-`TimeUnderFaultsTest.aBrokersWrongClockDoesNotStopAWorkerThatRestarts`, in both directions. It also checks that the job goes on once the clock is set.
+`TimeUnderFaultsTest.aBrokersWrongClockDoesNotStopAWorkerThatRestarts`, in both directions, fails without the fix. Its journal now has a partition on every broker, as a real one has.
+`oneBrokerThatSharesAWorkersWrongClockDoesNotVouchForIt` fails if one broker is enough. `LogContract.aComparisonOfClocksTellsTheDistanceAndTeachesNoTime` runs on Kafka 3.9 and 4.4.

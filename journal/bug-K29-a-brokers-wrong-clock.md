@@ -25,4 +25,4 @@ It covers one wrong clock of the journal's broker or of the node, and not both a
 
 ## Attacked
 A lead within the limit defeated a skip, and a suspended machine was misled into trusting the broker. Both are fixed as [H1](bug-H1-skip-and-a-stamp-that-is-ahead.md).
-One wrong clock that the node and the broker share still does harm, and is now open as H2. With the second clock taken out, this page's first test fails.
+One wrong clock that the node and the broker share still did harm, which is fixed as H2. With the second clock taken out, this page's first test failed. The fix of H2 now covers that case too.

@@ -46,4 +46,4 @@ Such a worker now uses none of it. `stateThatIsWrittenWhileAClockHasAlwaysBeenAh
 `brokersThatAreSlowFromAWorkersStartBlockNoStateThatExpires` shows that slow brokers block nothing.
 The trial `wrong-clock-at-start` now passes on real processes, with 2,862 reads of state that had to have expired.
 
-The block also stops a worker whose own clock is right, if it restarts beside a broker whose clock is wrong: see [I2](bug-I2-brokers-clock-blocks-a-new-worker.md).
+The block also stopped a worker whose own clock was right, if it restarted beside a broker whose clock was wrong. That is fixed as [I2](bug-I2-brokers-clock-blocks-a-new-worker.md).

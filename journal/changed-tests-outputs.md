@@ -20,3 +20,10 @@
 | The planted bug `stamp-a-batch-as-it-leaves` | The same fault in code that has moved. |
 | The planted bug `skip-while-a-batch-may-arrive` also publishes by name | Weaker, since it now shows only that the two edits together are caught. `LateOutputTest` catches a short wait alone. |
 | The expected failures of K23 (a re-created topic), K24, K26, K29, O1, L3 and F9 became ordinary tests | Each asserts as much as before, or more. |
+
+## Later changes
+| change | how strict it is |
+| --- | --- |
+| The tests of [H2](bug-H2-node-and-broker-share-a-wrong-clock.md), [I2](bug-I2-brokers-clock-blocks-a-new-worker.md) and [L5](bug-L5-outage-of-an-emptied-output.md) are no longer expected to fail | The assertions are the same. That of I2 now gives the journal three partitions, so that there are other brokers to ask. |
+| The simulator refuses a batch that was sent before an unclean election, if that was the only one since | Slightly fewer late batches are written. No real one can be, since it went to another broker. |
+| The planted bug `skip-while-a-batch-may-arrive` names `partitionOfFloor()` | The same edit, to code that has moved. |

@@ -1,7 +1,9 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Log.Compression;
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,6 +49,17 @@ final class Batches {
         ByteBuffer plain = copyOutputs(count, records);
         Body body = compression == Compression.TIGHT ? packTightly(plain) : packQuickly(plain);
         return close(body, producerId, firstSequence, count, timestamp);
+    }
+
+    /**
+     * One record from 1970. If a broker lets that stamp pass, it refuses the producer's epoch, which is lower even than the one that
+     * it assumes for a producer that it does not know.
+     */
+    static MemoryRecords unwritable() {
+        ByteWriter record = new ByteWriter(16);
+        OutputRecords.write(record, new byte[0], new byte[0]);
+        Body body = new Body(copyOutputs(1, record.toArray()), CompressionType.NONE);
+        return close(body, Long.MAX_VALUE, (short) (RecordBatch.NO_PRODUCER_EPOCH - 1), 0, 1, 0);
     }
 
     static int tightBytes(int count, byte[] records) {
@@ -104,6 +117,12 @@ final class Batches {
     }
 
     private static MemoryRecords close(Body body, long producerId, int firstSequence, int count, long timestamp) {
+        short epoch = producerId == RecordBatch.NO_PRODUCER_ID ? RecordBatch.NO_PRODUCER_EPOCH : 0;
+        return close(body, producerId, epoch, firstSequence, count, timestamp);
+    }
+
+    private static MemoryRecords close(
+            Body body, long producerId, short epoch, int firstSequence, int count, long timestamp) {
         ByteBuffer batch = body.batch();
         DefaultRecordBatch.writeHeader(
                 batch.duplicate(),
@@ -116,7 +135,7 @@ final class Batches {
                 timestamp,
                 timestamp,
                 producerId,
-                producerId == RecordBatch.NO_PRODUCER_ID ? RecordBatch.NO_PRODUCER_EPOCH : 0,
+                epoch,
                 firstSequence,
                 /* isTransactional= */ false,
                 /* isControlBatch= */ false,

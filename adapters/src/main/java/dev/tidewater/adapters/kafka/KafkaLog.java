@@ -43,6 +43,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final ClusterRequests cluster;
     private final SettingsChecks settings;
     private final OutputGuards guards;
+    private final LeaderClocks leaderClocks;
     private final PartitionProbes probes;
     private final IoThread io;
 
@@ -62,6 +63,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
         guards = new OutputGuards(brokers, connections, statedExpiry);
+        leaderClocks = new LeaderClocks(routes, connections, guards, clock, timers);
         probes = new PartitionProbes(brokers, connections, timers, settings);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
@@ -102,6 +104,13 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public boolean isTimeInDoubt() {
         return clock.isInDoubt();
+    }
+
+    @Override
+    public void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
+        ClockComparison comparison = new ClockComparison(connections, clock, io.onLoop(then));
+        io.submit(() ->
+                routes.findAfresh(new Partition(topic, 0), _ -> comparison.start(routes.leadersOf(topic), record)));
     }
 
     @Override
@@ -175,7 +184,13 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
-        io.submit(() -> guards.guard(topic, mayChange, io.onLoop(then)));
+        Consumer<Result<Optional<String>>> answer = io.onLoop(then);
+        io.submit(() -> guards.guard(topic, mayChange, result -> {
+            if (result instanceof Result.Ok<Optional<String>>(Optional<String> problem) && problem.isEmpty()) {
+                leaderClocks.readAhead(topic);
+            }
+            answer.accept(result);
+        }));
     }
 
     @Override
@@ -204,6 +219,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public int lastEpochPublishedTo(Partition partition) {
+        return publishes.lastEpochWrittenTo(partition);
+    }
+
+    @Override
     public int tightBytes(int count, byte[] records) {
         return Batches.tightBytes(count, records);
     }
@@ -225,6 +245,43 @@ public final class KafkaLog implements Log, AutoCloseable {
                 () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stampMillis),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
+    }
+
+    @Override
+    public void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Compression compression,
+            long stampMillis,
+            LongSupplier ageNanos,
+            Consumer<Result<Position>> then) {
+        Moment made = clock.moment();
+        long evidenceNanos = made.nanos() - ageNanos.getAsLong();
+        Consumer<Result<Position>> answer = io.onLoop(result -> then.accept(result.map(first -> first.plus(count))));
+        Consumer<Result<Position>> unsent = result -> answer.accept(Writes.unsent(result));
+        Consumer<Leader> send = leader -> leaderClocks.limit(
+                leader,
+                stampMillis,
+                evidenceNanos,
+                Answers.onOk(
+                        unsent,
+                        stamp -> publishes.add(
+                                partition,
+                                leader,
+                                records.length,
+                                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stamp),
+                                () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
+                                result -> {
+                                    if (result instanceof Result.Failed<Position> failed
+                                            && failed.fault() == Result.Fault.STAMP_REFUSED) {
+                                        leaderClocks.onStampRefused(leader);
+                                    }
+                                    answer.accept(result);
+                                })));
+        io.submitAfterStep(() -> routes.find(partition, Answers.onOk(unsent, send)));
     }
 
     /** If the broker does not remember the id, it takes as long as reading the records does. */
@@ -281,7 +338,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         routes.dispatch();
     }
 
-    private static List<Endpoint> bootstrapAddresses(AdminClientConfig config) {
+    static List<Endpoint> bootstrapAddresses(AdminClientConfig config) {
         List<Endpoint> addresses = new ArrayList<>();
         for (String server : config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)) {
             String host = Utils.getHost(server);

@@ -125,15 +125,25 @@ final class OutputGuards {
     }
 
     void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
-        describe(
+        findSettings(
                 brokers.any(),
-                ConfigResource.Type.TOPIC,
                 topic,
                 StampLimits.SETTINGS,
+                result -> then.accept(result.map(settings ->
+                        settings.isEmpty() ? Optional.empty() : StampLimits.objection(topic, settings, mostAhead))));
+    }
+
+    /** None if they cannot be read. */
+    void findSettings(Endpoint broker, String topic, List<String> names, Consumer<Result<Map<String, String>>> then) {
+        describe(
+                broker,
+                ConfigResource.Type.TOPIC,
+                topic,
+                names,
                 result -> then.accept(result.map(found -> {
                     Map<String, String> settings = new HashMap<>();
                     found.configs().forEach(each -> settings.put(each.name(), each.value()));
-                    return settings.isEmpty() ? Optional.empty() : StampLimits.objection(topic, settings, mostAhead);
+                    return settings;
                 })));
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -81,6 +82,16 @@ final class Routes {
             askedMillis = -MAX_AGE_MILLIS;
         }
         waiters.add(new Waiter(partition, timers.nowMillis() + LEADER_WAIT_MILLIS, then));
+    }
+
+    /** One of a topic's partitions for each broker that is known to lead any. It is the last, which a journal is least likely to use. */
+    List<Leader> leadersOf(String topic) {
+        Map<Endpoint, Leader> last = new HashMap<>();
+        leaders.values().stream()
+                .filter(leader -> leader.partition().topic().equals(topic))
+                .sorted(Comparator.comparingInt(leader -> leader.partition().index()))
+                .forEach(leader -> last.put(leader.broker(), leader));
+        return List.copyOf(last.values());
     }
 
     /** Wraps a callback so that a failure which may come of a stale route makes us ask again. */

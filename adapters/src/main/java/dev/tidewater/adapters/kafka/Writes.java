@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -56,11 +57,7 @@ final class Writes {
         boolean mayBeWritten;
 
         Result<Position> explain(Result<Position> result) {
-            return !mayBeWritten
-                            && result instanceof Result.Failed<Position> failed
-                            && failed.fault() == Result.Fault.UNAVAILABLE
-                    ? Result.failed(Result.Fault.NOT_SENT, failed.detail())
-                    : result;
+            return mayBeWritten ? result : unsent(result);
         }
     }
 
@@ -76,6 +73,9 @@ final class Writes {
      * missed it, they would have to wait as long again for a connection.
      */
     private final Map<Endpoint, Long> lingerUntilMillis = new HashMap<>();
+
+    /** By partition and topic id. A broker that tells no epoch may have any. */
+    private final Map<Partition, Integer> lastEpochs = new ConcurrentHashMap<>();
 
     Writes(Lane lane, Routes routes, Connections connections, BrokerClock clock, Timers timers) {
         this.timers = timers;
@@ -97,13 +97,34 @@ final class Writes {
             Supplier<MemoryRecords> batch,
             BooleanSupplier expired,
             Consumer<Result<Position>> then) {
+        Consumer<Result<Position>> unrouted = lane == Lane.PUBLISH ? result -> then.accept(unsent(result)) : then;
+        routes.find(partition, Answers.onOk(unrouted, leader -> add(partition, leader, bytes, batch, expired, then)));
+    }
+
+    /** The same for a leader that has been found already. */
+    void add(
+            Partition partition,
+            Leader leader,
+            int bytes,
+            Supplier<MemoryRecords> batch,
+            BooleanSupplier expired,
+            Consumer<Result<Position>> then) {
         Fate fate = new Fate();
         Consumer<Result<Position>> answer = lane == Lane.PUBLISH ? result -> then.accept(fate.explain(result)) : then;
-        routes.find(partition, Answers.onOk(answer, leader -> {
-            Write write = new Write(partition, leader, bytes, batch, expired, fate, routes.watching(answer));
-            waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>())
-                    .add(write);
-        }));
+        Write write = new Write(partition, leader, bytes, batch, expired, fate, routes.watching(answer));
+        waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>()).add(write);
+    }
+
+    /** What a publisher is told of a failure that came before its batch had left. */
+    static Result<Position> unsent(Result<Position> result) {
+        return result instanceof Result.Failed<Position> failed && failed.fault() == Result.Fault.UNAVAILABLE
+                ? Result.failed(Result.Fault.NOT_SENT, failed.detail())
+                : result;
+    }
+
+    /** May be called on any thread. */
+    int lastEpochWrittenTo(Partition partition) {
+        return lastEpochs.getOrDefault(partition, Integer.MAX_VALUE);
     }
 
     void dispatch() {
@@ -194,9 +215,16 @@ final class Writes {
     }
 
     /** The connection asks this last of all, and sends the request if it says so. */
-    private static boolean leave(Collection<Write> writes) {
+    private boolean leave(Collection<Write> writes) {
         boolean inTime = writes.stream().noneMatch(write -> write.expired().getAsBoolean());
-        writes.forEach(write -> write.fate().mayBeWritten |= inTime);
+        if (inTime) {
+            for (Write write : writes) {
+                write.fate().mayBeWritten = true;
+                Leader leader = write.leader();
+                lastEpochs.merge(
+                        leader.partitionWithId(), leader.epoch() < 0 ? Integer.MAX_VALUE : leader.epoch(), Math::max);
+            }
+        }
         return inTime;
     }
 

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.LogContract;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -35,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -70,6 +73,31 @@ class KafkaLogIT extends LogContract {
     @AfterAll
     static void stopKafka() {
         kafka.close();
+    }
+
+    /** A topic may lose its limit on old stamps while a question about its broker's clock is on its way. */
+    @Test
+    void theBatchThatAsksForABrokersTimeIsNotWrittenEvenIfItsStampIsTaken() {
+        Partition partition = newPartition();
+        Timers timers = new Timers();
+        Connections connections = new Connections(new AdminClientConfig(kafka.config), timers);
+        Brokers brokers = new Brokers(KafkaLog.bootstrapAddresses(new AdminClientConfig(kafka.config)), connections);
+        Routes routes = new Routes(brokers, connections, timers);
+        Writes writes = new Writes(Lane.PUBLISH, routes, connections, new BrokerClock(() -> new Moment(0, 0)), timers);
+        IoThread io = new IoThread(kafka.loop, timers, connections, () -> {
+            writes.dispatch();
+            routes.dispatch();
+        });
+        io.start();
+        try {
+            Result<Position> answer =
+                    settle(then -> io.submit(() -> writes.add(partition, 1, Batches::unwritable, () -> false, then)));
+
+            assertThat(answer.toString()).contains("INVALID_PRODUCER_EPOCH");
+        } finally {
+            io.close();
+        }
+        assertThat(extent(partition).end()).isZero();
     }
 
     @Test

@@ -45,7 +45,7 @@ final class OutputQueue {
     private static final int MOST_UNEXPLAINED_REFUSALS = 3;
 
     private static final Set<Result.Fault> MAY_PASS =
-            EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.NOT_SENT, Result.Fault.RECREATED);
+            EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.NOT_SENT, Result.Fault.RECREATED, Result.Fault.OUTDATED);
 
     private record Request(BatchSizer.Sized sized, Evidence evidence) {
         OutputBacklog.Batch batch() {
@@ -263,13 +263,14 @@ final class OutputQueue {
         long sentNanos = ports.loop().nanos();
         ports.log()
                 .publish(
-                        new Partition(partition.topic(), partition.index(), floor.topicId()),
+                        partitionOfFloor(),
                         producerId,
                         nextKafkaSequence(),
                         request.batch().count(),
                         request.batch().records(),
                         request.sized().compression(),
                         stampMillis,
+                        () -> ports.loop().nanos() - request.evidence().moment().nanos(),
                         result -> onAnswer(
                                 request, stampMillis, result, ports.loop().nanos() - sentNanos));
     }
@@ -281,7 +282,8 @@ final class OutputQueue {
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> onOutOfSequence(failed.detail());
             case Result.Failed<Position> failed
-            when failed.fault() == Result.Fault.RECREATED -> backoff.retry(failed.detail(), this::search);
+            when failed.fault() == Result.Fault.RECREATED || failed.fault() == Result.Fault.OUTDATED ->
+                backoff.retry(failed.detail(), this::search);
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.BATCH_REFUSED -> onRefused(request, failed.detail());
             case Result.Failed<Position> failed
@@ -403,6 +405,11 @@ final class OutputQueue {
             resumeOnceQuiet(began);
             return;
         }
+        if (!trace.remembered() && trace.deletedOffsets() > 0 && hasOutlastedOneElection(trace.end())) {
+            floor = new Position(floor.topicId(), floor.offset(), trace.end().leaderEpoch());
+            search();
+            return;
+        }
         long maybeWritten = maybeWritten();
         Optional<String> lostEvidence = lostEvidence(trace);
         if (trace.remembered() && ahead < 0) {
@@ -419,11 +426,30 @@ final class OutputQueue {
         }
     }
 
+    /**
+     * Whether the floor holds under the next leader epoch too, though it cannot be seen where that began. Every request went to the
+     * floor's leader. If that broker still leads, its log has not gone back. If another does, it has had none of them.
+     */
+    private boolean hasOutlastedOneElection(Position end) {
+        return isAlone()
+                && unansweredThrough > backlog.nextSequence()
+                && end.topicId().equals(floor.topicId())
+                && end.leaderEpoch() == floor.leaderEpoch() + 1
+                && ports.log().lastEpochPublishedTo(partitionOfFloor()) == floor.leaderEpoch();
+    }
+
+    private Partition partitionOfFloor() {
+        return new Partition(partition.topic(), partition.index(), floor.topicId());
+    }
+
     /** Nobody but this queue can have written for a term that is not fenced. */
+    private boolean isAlone() {
+        return unfenced.get().filter(latest -> !lifetime.isOver(latest)).isPresent();
+    }
+
     private long maybeWritten() {
-        Optional<Evidence> alone = unfenced.get().filter(latest -> !lifetime.isOver(latest));
         long end = Math.max(expectedEnd, backlog.endSequence());
-        return Math.max(0, (alone.isPresent() ? unansweredThrough : end) - backlog.nextSequence());
+        return Math.max(0, (isAlone() ? unansweredThrough : end) - backlog.nextSequence());
     }
 
     /** A queue that a commit may have called silent needs the check even with nothing to send, since that commit may bring more. */

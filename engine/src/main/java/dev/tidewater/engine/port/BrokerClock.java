@@ -68,6 +68,11 @@ public final class BrokerClock {
         }
     }
 
+    /** How far this machine's clock can be from one that has just stamped a request. */
+    public long mostDistanceMillis(long stampMillis, Moment sent) {
+        return Math.max(Math.abs(stampMillis - sent.wallMillis()), Math.abs(stampMillis - moment().wallMillis()));
+    }
+
     /** A broker found a batch's stamp too far from its own time, which does not say by how much. */
     public void onStampRefused(Moment sent) {
         Sighting last = sighting;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Ports that fall silent when the thing using them ends. A fenced term or controller is dropped whole, so none of its
@@ -155,6 +156,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
+            outer.log().compareClocks(topic, record, whileAlive(then));
+        }
+
+        @Override
         public Optional<String> throttling() {
             return outer.log().throttling();
         }
@@ -265,6 +271,35 @@ public final class Lifetime {
                             compression,
                             stampMillis,
                             whileAlive(then));
+        }
+
+        @Override
+        public void publish(
+                Partition partition,
+                long producerId,
+                int firstSequence,
+                int count,
+                byte[] records,
+                Compression compression,
+                long stampMillis,
+                LongSupplier ageNanos,
+                Consumer<Result<Position>> then) {
+            outer.log()
+                    .publish(
+                            partition,
+                            producerId,
+                            firstSequence,
+                            count,
+                            records,
+                            compression,
+                            stampMillis,
+                            ageNanos,
+                            whileAlive(then));
+        }
+
+        @Override
+        public int lastEpochPublishedTo(Partition partition) {
+            return outer.log().lastEpochPublishedTo(partition);
         }
 
         @Override

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Kafka, as the engine needs it. Every call gets exactly one answer, and the engine does the retrying. A broker that
@@ -59,6 +60,14 @@ public interface Log {
     /** How much later than {@link #nowMillis} the brokers' time may be, since they were slow to tell it. */
     default long roughnessMillis() {
         return 0;
+    }
+
+    /**
+     * Appends a record once for each broker that leads part of one of a job's own topics. For each that answers, it tells how far that
+     * broker's clock can be from this machine's, in milliseconds either way. It has no effect on {@link #nowMillis}.
+     */
+    default void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
+        then.accept(Result.ok(List.of()));
     }
 
     /** Says which client quota is delaying this process's calls, or did a few seconds ago, and how to raise it. */
@@ -195,6 +204,32 @@ public interface Log {
             Compression compression,
             long stampMillis,
             Consumer<Result<Position>> then);
+
+    /**
+     * The same, with a stamp that is not ahead of the broker that gets the batch. A log whose brokers have clocks of their own lowers
+     * the stamp by a {@link LeaderClock}. If it had not read that clock by then, it sends nothing, and fails with
+     * {@link Result.Fault#OUTDATED} once it has.
+     *
+     * @param ageNanos how long ago the stamp was the time. The log asks during this call and after it has read its own clock, so that
+     *     no pause can make the stamp seem younger
+     */
+    default void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Compression compression,
+            long stampMillis,
+            LongSupplier ageNanos,
+            Consumer<Result<Position>> then) {
+        publish(partition, producerId, firstSequence, count, records, compression, stampMillis, then);
+    }
+
+    /** No batch that this client has published to a partition, of a topic with this id, has left for a leader of a later epoch. */
+    default int lastEpochPublishedTo(Partition partition) {
+        return Integer.MAX_VALUE;
+    }
 
     /**
      * The size of these records in a batch with {@link Compression#TIGHT}, without the batch's header. A topic's limit applies to

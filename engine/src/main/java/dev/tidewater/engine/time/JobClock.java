@@ -2,6 +2,7 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Moment;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -12,7 +13,7 @@ import java.util.function.LongSupplier;
  *
  * <p>While this machine's time of day agrees with the brokers', that is the time. When they part, the monotonic clock shows
  * which of them has jumped, and the time is the median of the three. If they have never agreed, either may be right, and each use
- * takes the one that is safer if wrong.
+ * takes the one that is safer if wrong, until a {@link ClockPoll} settles it.
  */
 public final class JobClock implements TimeOfDay {
     private final Loop loop;
@@ -73,6 +74,19 @@ public final class JobClock implements TimeOfDay {
     /** Compares the clocks even while no call asks for the time. */
     public void tick() {
         var _ = read(false);
+    }
+
+    /** Whether the two clocks differed at the last reading, and have never agreed. */
+    boolean isDisputed() {
+        return doubtMillis > 0 && objectionToExpiry().isPresent();
+    }
+
+    /** Other brokers agreed with this machine at that moment, so it is the journal's broker that is wrong. */
+    void onOwnClockConfirmed(Moment moment) {
+        haveAgreed = true;
+        agreedMillis = moment.wallMillis();
+        agreedNanos = moment.nanos();
+        tick();
     }
 
     /** No one wrong clock can make this too early. */

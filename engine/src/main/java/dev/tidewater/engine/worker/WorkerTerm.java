@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.Inputs;
 import dev.tidewater.engine.input.PartitionCheck;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -27,6 +28,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.time.ClockPoll;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RequestLease;
@@ -89,6 +91,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final Reports reports;
+    private final ClockPoll clockPoll;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
     private final LinkedHashMap<Epoch, HeldRange.Handed> handovers = new LinkedHashMap<>();
@@ -140,6 +143,9 @@ final class WorkerTerm implements Exchange.Handler {
                 this::wake);
         JobClock clock = new JobClock(
                 ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0, ports.log()::roughnessMillis);
+        byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
+        this.clockPoll =
+                new ClockPoll(ports.loop(), clock, then -> ports.log().compareClocks(topics.journal(), probe, then));
         Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
@@ -406,6 +412,7 @@ final class WorkerTerm implements Exchange.Handler {
         wake();
         workshop.inputs().watchEnds();
         workshop.stages().clock().tick();
+        clockPoll.tick();
         workshop.pulse().tick();
         partCopies.tick();
         waiver.tick();

@@ -4,6 +4,7 @@ import static dev.tidewater.engine.port.Result.Fault.OUT_OF_SEQUENCE;
 import static dev.tidewater.engine.port.Result.Fault.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -163,6 +164,64 @@ public abstract class LogContract extends BasicLogContract {
         assertThat(faultOf(publishFirst(late, partition, newProducerId()))).isEqualTo(Result.Fault.STAMP_REFUSED);
         assertThat(valueOf(publishFirst(log(), partition, newProducerId())).offset())
                 .isEqualTo(end + 1);
+    }
+
+    /** Nothing has told this log the brokers' time, so its stamp stands for one that a wrong broker agrees with. */
+    @Test
+    void aStampThatIsAheadOfTheOutputsBrokerIsLoweredAndReadingItsClockWritesNothing() {
+        Partition partition = newPartition();
+        Log ahead = logWithClockOffBy(Duration.ofMinutes(20));
+        long producer = newProducerId();
+        ByteWriter record = new ByteWriter(64);
+        OutputRecords.write(record, new byte[1], new byte[1]);
+        valueOf(this.<Optional<String>>settle(then -> log().guardOutput(partition.topic(), true, then)));
+        // A new setting takes a moment to reach the leader.
+        Log late = logWithClockOffBy(Duration.ofHours(-12));
+        Result<Position> answer = publishFirst(late, partition, newProducerId());
+        for (int sent = 0; sent < 10_000 && faultOf(answer) == null; sent++) {
+            answer = publishFirst(late, partition, newProducerId());
+        }
+        long end = extent(partition).end();
+        long before = nowMillis();
+
+        for (int sent = 0; sent < 2 && faultOf(answer) != null; sent++) {
+            answer = settle(then -> ahead.publish(
+                    partition,
+                    producer,
+                    0,
+                    1,
+                    record.toArray(),
+                    Log.Compression.QUICK,
+                    ahead.nowMillis(),
+                    () -> 0,
+                    then));
+        }
+
+        assertThat(valueOf(answer).offset()).isEqualTo(end + 1);
+        assertThat(readToEnd(partition, end).getFirst().timestamp()).isBetween(before - 2_000, nowMillis() + 10);
+    }
+
+    @Test
+    void aComparisonOfClocksTellsTheDistanceAndTeachesNoTime() {
+        Partition journal = new Partition(createJournal(), 0);
+        extent(journal);
+        Log ahead = logWithClockOffBy(Duration.ofHours(2));
+
+        List<Long> distances = valueOf(settle(then -> ahead.compareClocks(journal.topic(), new byte[1], then)));
+
+        assertThat(distances).hasSize(1);
+        assertThat(distances.getFirst()).isBetween(7_199_000L, 7_230_000L);
+        assertThat(ahead.nowMillis()).isGreaterThan(nowMillis() + 7_000_000);
+    }
+
+    @Test
+    void aClientKnowsTheLeaderEpochThatItLastPublishedTo() {
+        Partition partition = newPartition();
+
+        Position end = valueOf(publish(partition, newProducerId(), 0, "a"));
+
+        assertThat(log().lastEpochPublishedTo(new Partition(partition.topic(), 0, end.topicId())))
+                .isEqualTo(end.leaderEpoch());
     }
 
     @Test

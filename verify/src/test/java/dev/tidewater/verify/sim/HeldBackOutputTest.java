@@ -34,6 +34,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch is held up, where its sender's clocks cannot tell, until the broker has forgotten the copy that it took meanwhile. */
 class HeldBackOutputTest {
@@ -126,6 +128,23 @@ class HeldBackOutputTest {
         worker.add(commit);
 
         finishAndForgetBefore(mend);
+
+        assertThat(copies).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBatchIsNotTakenTwiceThoughItsNodeAndTheJournalsBrokerWereBothADayAhead(boolean frozen) {
+        long aheadMillis = LongAbsence.DURATION_NANOS / MILLIS;
+        workerLoop.setWallSkewMillis(aheadMillis);
+        kafka.partitions(JOURNAL.topic()).getFirst().stampByOwnClock(-aheadMillis);
+        Publisher worker = workerWhoseCommitCounted(ports(workerLoop, log(workerLoop)), FENCED);
+        Runnable release =
+                frozen ? workerLoop.freezeWithItsClocks() : world.weather().holdBackRequests(workerLoop.host());
+        workerLoop.run(() -> worker.add(commit));
+        kafka.partitions(JOURNAL.topic()).getFirst().stampByOwnClock(0);
+
+        finishAndForgetBefore(release);
 
         assertThat(copies).isOne();
     }

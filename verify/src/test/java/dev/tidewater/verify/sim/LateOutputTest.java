@@ -135,10 +135,7 @@ class LateOutputTest {
         zombieSkewMillis = 1_200_000;
         skipARecordWhoseStampIsAheadBy(zombieSkewMillis);
 
-        KnownBug.expectFailure(
-                "H2",
-                "successor's, term's]",
-                () -> assertThat(written.toString()).endsWith("successor's]"));
+        assertThat(written.toString()).endsWith("successor's]");
     }
 
     private void skipARecordWhoseStampIsAheadBy(long leadMillis) {

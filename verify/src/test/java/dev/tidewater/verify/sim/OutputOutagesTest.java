@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -187,6 +188,41 @@ class OutputOutagesTest extends StagedCounts {
     @Test
     void anOutputThatRetentionHadEmptiedGetsThroughAnOutageThatSwallowedARequest() {
         rejectOneInAnOutage(true, cluster.kafka()::takeOffline);
+
+        assertThat(only(REJECTS).extent().end())
+                .as("dead letters, with the problems %s", problems())
+                .isEqualTo(2);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aSwallowedRequestIsStillInDoubtIfOffsetsPastItsFloorAreGone() {
+        rejectOneInAnOutage(true, topic -> {
+            Runnable mend = cluster.kafka().takeOffline(topic);
+            return () -> {
+                only(topic)
+                        .produce(
+                                List.of(new Entry(null, new byte[1], List.of())),
+                                world.timeline().wallMillis(),
+                                0);
+                only(topic).trim(2);
+                mend.run();
+            };
+        });
+
+        assertThat(only(REJECTS).extent().end()).isEqualTo(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("resume-output"));
+    }
+
+    @Test
+    void anOutputThatRetentionHadEmptiedGetsThroughAnOutageWithTwoElections() {
+        rejectOneInAnOutage(true, topic -> {
+            Runnable mend = cluster.kafka().takeOffline(topic);
+            return () -> {
+                mend.run();
+                cluster.kafka().takeOffline(topic).run();
+            };
+        });
 
         KnownBug.expectFailure(
                 "L5",

@@ -31,6 +31,7 @@ import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
@@ -545,6 +546,7 @@ class TimeUnderFaultsTest {
     @ValueSource(longs = {2_000, -2_000})
     void aBrokersWrongClockDoesNotStopAWorkerThatRestarts(long skewMillis) {
         start(TimeUnderFaultsTest::dropsRepeats, 0);
+        cluster.kafka().grow(Cluster.TOPICS.journal(), SimKafka.BROKERS);
         brokersSkewMillis = skewMillis;
         send("ann", now());
         runSeconds(2);
@@ -559,7 +561,34 @@ class TimeUnderFaultsTest {
         brokersSkewMillis = 0;
         runSeconds(10);
         assertThat(published).containsExactly("out ann", "out bob");
-        KnownBug.expectFailure("I2", "out bob", () -> assertThat(whileItIsWrong).contains("out bob"));
+        assertThat(whileItIsWrong).contains("out bob");
+    }
+
+    /** The worker restarts on a machine that is two hours ahead, with a broker that does not lead its journal. The third may be down. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneBrokerThatSharesAWorkersWrongClockDoesNotVouchForIt(boolean thirdAnswers) {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        send("ann", now());
+        runSeconds(2);
+        String journal = Cluster.TOPICS.journal();
+        cluster.kafka().grow(journal, 16);
+        cluster.kafka().partitions(journal).getLast().stampByOwnClock(-2 * HOUR);
+        if (!thirdAnswers) {
+            cluster.kafka().partitions(journal).get(14).requireKeys();
+        }
+
+        cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(2 * HOUR));
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        send("ann", now());
+        runSeconds(60);
+        assertThat(problems()).anyMatch(problem -> problem.contains("state expires by the time of day"));
+
+        setWorkersClocks(0);
+        send("bob", now());
+        runSeconds(10);
+        assertThat(published).containsExactly("out ann", "out bob");
     }
 
     private static Job firesAfter(long millis) {

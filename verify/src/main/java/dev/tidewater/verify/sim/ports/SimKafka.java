@@ -129,6 +129,14 @@ public final class SimKafka {
         partitions(topic).forEach(partition -> partition.refuseStampsOlderThan(mostStampAgeMillis));
     }
 
+    /** That of the leader which clients know of. An offline topic's next leaders are not announced until it is back. */
+    int announcedEpoch(Partition name) {
+        List<SimPartition> partitions = partitions(name.topic());
+        return name.index() < partitions.size()
+                ? partitions.get(name.index()).leaderEpoch() - (offline.contains(name.topic()) ? 1 : 0)
+                : Integer.MAX_VALUE;
+    }
+
     boolean isKnownOffline(String topic) {
         return knownOffline.contains(topic);
     }

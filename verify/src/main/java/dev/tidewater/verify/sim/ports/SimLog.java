@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Gathering;
+import dev.tidewater.engine.port.LeaderClock;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
@@ -22,10 +23,14 @@ import dev.tidewater.verify.sim.world.Weather;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
 public final class SimLog implements Log {
@@ -37,7 +42,9 @@ public final class SimLog implements Log {
     private final SimLoop loop;
 
     private final BrokerClock clock;
+    private final LeaderClock leaderClock = new LeaderClock();
     private final SimPace pace;
+    private final Map<Partition, Integer> lastEpochs = new HashMap<>();
 
     public SimLog(World world, SimKafka kafka, SimLoop loop, long timeoutNanos) {
         this.world = world;
@@ -45,6 +52,7 @@ public final class SimLog implements Log {
         this.loop = loop;
         this.pace = new SimPace(world, loop, timeoutNanos);
         this.clock = new BrokerClock(() -> Moment.now(loop));
+        readLeaderClockIfDue(clock.moment());
     }
 
     @Override
@@ -72,6 +80,31 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
+        world.timeline().observe(record);
+        List<Entry> entries = List.of(new Entry(null, record, List.of()));
+        Moment sent = clock.moment();
+        int count = kafka.partitions(topic).size();
+        int brokers = Math.min(count, SimKafka.BROKERS);
+        Gathering<Optional<Long>> answers = new Gathering<>(
+                brokers,
+                all -> then.accept(
+                        all.map(each -> each.stream().flatMap(Optional::stream).toList())));
+        for (int i = 0; i < brokers; i++) {
+            Consumer<Result<Optional<Long>>> part = answers.part(i);
+            Consumer<Result<Long>> onStamp = result -> part.accept(Result.ok(
+                    result instanceof Result.Ok<Long>(Long millis)
+                            ? Optional.of(clock.mostDistanceMillis(millis, sent))
+                            : Optional.empty()));
+            // Partitions that follow each other have different leaders.
+            call(new Partition(topic, count - 1 - i), onStamp, (leader, answer) -> {
+                leader.write(SimPartition.NO_PRODUCER, 0, entries, leader.nowMillis(), _ -> {});
+                answer.accept(Result.ok(leader.nowMillis()));
+            });
+        }
+    }
+
+    @Override
     public Optional<String> throttling() {
         return pace.throttling();
     }
@@ -92,7 +125,7 @@ public final class SimLog implements Log {
             then.accept(result);
         };
         call(partition, settingTheClock, (leader, answer) -> {
-            stampMillis[0] = world.timeline().wallMillis();
+            stampMillis[0] = leader.nowMillis();
             leader.write(SimPartition.NO_PRODUCER, 0, entries, stampMillis[0], answer);
         });
     }
@@ -267,9 +300,68 @@ public final class SimLog implements Log {
                         NO_LEADER_NANOS,
                         () -> then.accept(Result.failed(Result.Fault.NOT_SENT, partition + " has no leader")));
             } else {
-                new Call<>(watchingTheClock).send(atLeaderOf(partition, write));
+                new Call<>(watchingTheClock).send(atLeaderOf(partition, toKnownLeader(partition, write)));
             }
         });
+    }
+
+    /**
+     * A request is for one broker. The simulator lets it reach whichever leads when it arrives, which is the harder case, unless the
+     * one election since then was unclean and so must have chosen another.
+     */
+    private <T> BiConsumer<SimPartition, Consumer<Result<T>>> toKnownLeader(
+            Partition partition, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
+        TopicId id = kafka.idOf(partition.topic());
+        int epoch = kafka.announcedEpoch(partition);
+        lastEpochs.merge(new Partition(partition.topic(), partition.index(), id), epoch, Math::max);
+        return (leader, answer) -> {
+            if (id.equals(kafka.idOf(partition.topic())) && leader.hasUncleanlyFollowed(epoch)) {
+                answer.accept(Result.failed(Result.Fault.UNAVAILABLE, partition + " has another leader"));
+            } else {
+                request.accept(leader, answer);
+            }
+        };
+    }
+
+    @Override
+    public int lastEpochPublishedTo(Partition partition) {
+        return lastEpochs.getOrDefault(partition, Integer.MAX_VALUE);
+    }
+
+    /** All the brokers of outputs have one clock, and reading it takes no time. */
+    @Override
+    public void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Compression compression,
+            long stampMillis,
+            LongSupplier ageNanos,
+            Consumer<Result<Position>> then) {
+        Moment now = clock.moment();
+        OptionalLong limited = leaderClock.limit(stampMillis, now.nanos() - ageNanos.getAsLong(), now);
+        readLeaderClockIfDue(now);
+        if (limited.isEmpty()) {
+            loop.runAfter(
+                    0,
+                    () -> then.accept(
+                            Result.failed(Result.Fault.OUTDATED, "the clock of the leader has only just been read")));
+            return;
+        }
+        publish(partition, producerId, firstSequence, count, records, compression, limited.getAsLong(), result -> {
+            if (result instanceof Result.Failed<Position> failed && failed.fault() == Result.Fault.STAMP_REFUSED) {
+                leaderClock.onStampRefused();
+            }
+            then.accept(result);
+        });
+    }
+
+    private void readLeaderClockIfDue(Moment now) {
+        if (leaderClock.needsReading(now)) {
+            leaderClock.onReading(world.timeline().wallMillis(), now);
+        }
     }
 
     @Override

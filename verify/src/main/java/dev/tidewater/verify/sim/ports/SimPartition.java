@@ -59,6 +59,7 @@ public final class SimPartition {
     private final List<Long> epochEnds = new ArrayList<>();
 
     private long firstLostOffset = Long.MAX_VALUE;
+    private int lastUncleanEpoch = -1;
 
     private OptionalLong ownClockLagMillis = OptionalLong.empty();
     private List<Waiter> writers = new ArrayList<>();
@@ -198,7 +199,7 @@ public final class SimPartition {
         replicateSoon();
     }
 
-    private long nowMillis() {
+    long nowMillis() {
         return world.timeline().wallMillis() - ownClockLagMillis.orElse(0);
     }
 
@@ -308,8 +309,13 @@ public final class SimPartition {
         cleaner.onCutBackTo(writtenEnd());
         producers.onCutBackTo(writtenEnd());
         changeLeader();
+        lastUncleanEpoch = leaderEpoch();
         noteLoss(end);
         return end - extent().end();
+    }
+
+    boolean hasUncleanlyFollowed(int epoch) {
+        return leaderEpoch() == lastUncleanEpoch && epoch == lastUncleanEpoch - 1;
     }
 
     /** All that it has taken, replicated or not. */
