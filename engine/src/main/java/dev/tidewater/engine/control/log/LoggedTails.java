@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.log;
 import dev.tidewater.engine.commit.Receipts;
 import dev.tidewater.engine.commit.SequenceEnd;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
@@ -23,11 +24,18 @@ public final class LoggedTails {
             @Field(2) String worker,
             @Field(3) String evidence) {}
 
-    /** An output that did not answer in time, when a term was closed. */
+    /**
+     * An output that did not answer in time when a term was closed, or that a batch of the term may reach yet.
+     *
+     * @param lateSinceMillis if not 0, it is asked until a stamp from before this time is too old to be taken
+     * @param answered whether it had nothing too much at that time
+     */
     public record Unchecked(
             @Field(1) Term term,
             @Field(2) String worker,
-            @Field(3) SequenceEnd end) {}
+            @Field(3) SequenceEnd end,
+            @Field(value = 90, optional = true) long lateSinceMillis,
+            @Field(value = 91, optional = true) boolean answered) {}
 
     /** All of it, for a restatement. */
     public record Restated(
@@ -36,7 +44,8 @@ public final class LoggedTails {
             @Field(3) List<Receipt> acceptedOutputs,
             @Field(4) List<Unchecked> unchecked,
             @Field(5) List<LostCommits> lostCommits,
-            @Field(6) List<Term> acceptedTerms) {}
+            @Field(6) List<Term> acceptedTerms,
+            @Field(90) List<Partition> unsurveyed) {}
 
     /** A restatement holds them all, in one record. */
     private static final int MOST_UNCHECKED = 4_096;
@@ -50,6 +59,7 @@ public final class LoggedTails {
     private final Set<Unchecked> unchecked = new LinkedHashSet<>();
     private final List<LostCommits> lostCommits = new ArrayList<>();
     private final Set<Term> acceptedTerms = new LinkedHashSet<>();
+    private final Set<Partition> unsurveyed = new LinkedHashSet<>();
 
     static LoggedTails of(Restated restated) {
         LoggedTails tails = new LoggedTails();
@@ -59,6 +69,7 @@ public final class LoggedTails {
         tails.unchecked.addAll(restated.unchecked());
         tails.lostCommits.addAll(restated.lostCommits());
         tails.acceptedTerms.addAll(restated.acceptedTerms());
+        tails.unsurveyed.addAll(restated.unsurveyed());
         return tails;
     }
 
@@ -69,7 +80,8 @@ public final class LoggedTails {
                 acceptedOutputs.all(),
                 unchecked(),
                 lostCommits(),
-                List.copyOf(acceptedTerms));
+                List.copyOf(acceptedTerms),
+                unsurveyed());
     }
 
     void apply(ControlEvent.OfTails event) {
@@ -77,6 +89,8 @@ public final class LoggedTails {
             case ControlEvent.TailsLeft left -> {
                 left.receipts().forEach(receipts::add);
                 unchecked.addAll(left.unchecked());
+                unsurveyed.addAll(left.unsurveyed());
+                left.surveyed().forEach(unsurveyed::remove);
             }
             case ControlEvent.ReceiptSuperseded superseded -> {
                 receipts.remove(superseded.receipt());
@@ -128,8 +142,18 @@ public final class LoggedTails {
                 .toList();
     }
 
+    /** Outputs whose receipts went with a journal, and that have none for their ends yet. */
+    public List<Partition> unsurveyed() {
+        return List.copyOf(unsurveyed);
+    }
+
     public int roomForUnchecked() {
         return Math.max(0, MOST_UNCHECKED - unchecked.size());
+    }
+
+    /** Those that have answered once leave half of the room to those that have not. */
+    public int roomForAnswered() {
+        return Math.max(0, roomForUnchecked() - MOST_UNCHECKED / 2);
     }
 
     public List<Unchecked> unchecked() {
