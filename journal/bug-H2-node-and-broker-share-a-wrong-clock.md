@@ -21,7 +21,7 @@ A worker reads the clocks when it checks its outputs' settings, and again each h
 What it cost:
 - Each reading is a refused write, so the broker logs an `InvalidTimestampException` as an error and counts a failed request. That is once an hour for each node and broker, and once a minute while stamps are being lowered.
 - A controller's first batch for a broker costs a second search. So does a worker's, if that broker led none of its outputs when it last looked.
-- It relies on the wording of Kafka's refusal, which is tested on 3.9 and 4.4. Under another wording outputs stall, and `status` says why.
+- It relies on the wording of Kafka's refusal, which is tested on 3.9 and 4.4. A broker with another wording is not asked again. The node logs a warning, and checks its stamps for that broker against two clocks only, as before.
 - No stored format changed.
 
 A broker whose own clock is set back after it was read keeps batches good for that much longer, as it always did. A topic that has no limit on old stamps tells no time, and no stamp protects it anyway.
@@ -30,3 +30,4 @@ A broker whose own clock is set back after it was read keeps batches good for th
 `LateOutputTest.aSkippedRecordDoesNotComeLateThoughItsNodeSharedAWrongClockWithTheJournalsBroker` first showed the bug, and now passes with the same assertion.
 `HeldBackOutputTest.aBatchIsNotTakenTwiceThoughItsNodeAndTheJournalsBrokerWereBothADayAhead` has the repeat, behind a cut and in a frozen machine. All three fail if stamps are not lowered.
 `LogContract.aStampThatIsAheadOfTheOutputsBrokerIsLoweredAndReadingItsClockWritesNothing` and `KafkaLogIT.theBatchThatAsksForABrokersTimeIsNotWrittenEvenIfItsStampIsTaken` hold Kafka 3.9 and 4.4 to it.
+The latter sends the batch to empty topics with no limit: a plain one, one with `LogAppendTime` and a compacted one. `LeaderClockTest` has a broker that was behind and is set, and a frozen and a suspended machine.

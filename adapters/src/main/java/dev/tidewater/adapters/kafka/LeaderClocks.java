@@ -1,5 +1,10 @@
 package dev.tidewater.adapters.kafka;
 
+import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.HashSet;
+import java.util.Set;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
 
@@ -27,6 +32,7 @@ import org.apache.kafka.common.protocol.Errors;
  * batch from 1970. That batch is {@linkplain Batches#unwritable never written}, even by a topic that has lost its limit.
  */
 final class LeaderClocks {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderClocks.class);
     private static final Pattern RANGE = Pattern.compile("within \\[(-?[0-9]{1,19}), (-?[0-9]{1,19})]");
     private static final List<String> LIMITS =
             List.of(MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG);
@@ -42,6 +48,9 @@ final class LeaderClocks {
     private final Map<Endpoint, LeaderClock> clocks = new HashMap<>();
     private final Map<Question, List<Consumer<Result<Boolean>>>> open = new HashMap<>();
     private final Map<String, Long> unlimitedUntilMillis = new HashMap<>();
+
+    /** Brokers whose answer was in words that this release does not know. They are not asked again. */
+    private final Set<Endpoint> unreadable = new HashSet<>();
 
     /** A topic that is forbidden or offline must not hold up another's batches. */
     private record Question(Endpoint broker, String topic) {}
@@ -69,7 +78,7 @@ final class LeaderClocks {
         if (limited.isPresent()) {
             readIfDue(leader, Answers.onOk(_ -> {}, told -> noteIfUnlimited(leader, told)));
             then.accept(Result.ok(limited.getAsLong()));
-        } else if (isUnlimited(leader)) {
+        } else if (tellsNoTime(leader)) {
             then.accept(Result.ok(stampMillis));
         } else if (clock.needsReading(ownClocks.moment())) {
             read(leader, Answers.onOk(then, told -> {
@@ -89,8 +98,8 @@ final class LeaderClocks {
         return clocks.computeIfAbsent(leader.broker(), _ -> new LeaderClock());
     }
 
-    private boolean isUnlimited(Leader leader) {
-        return timers.nowMillis()
+    private boolean tellsNoTime(Leader leader) {
+        return unreadable.contains(leader.broker()) || timers.nowMillis()
                 < unlimitedUntilMillis.getOrDefault(leader.partition().topic(), Long.MIN_VALUE);
     }
 
@@ -102,7 +111,7 @@ final class LeaderClocks {
 
     private void readIfDue(Leader leader, Consumer<Result<Boolean>> then) {
         if (clockOf(leader).needsReading(ownClocks.moment())
-                && !isUnlimited(leader)
+                && !tellsNoTime(leader)
                 && open.keySet().stream().noneMatch(each -> each.broker().equals(leader.broker()))) {
             read(leader, then);
         }
@@ -150,24 +159,26 @@ final class LeaderClocks {
         return Optional.ofNullable(limits.get(name)).map(Long::parseLong).orElse(Long.MAX_VALUE);
     }
 
-    private static Result<OptionalLong> timeIn(
+    private Result<OptionalLong> timeIn(
             PartitionProduceResponse answer, Leader leader, long beforeMillis, long afterMillis) {
         Errors error = Errors.forCode(answer.errorCode());
-        if (error == Errors.INVALID_PRODUCER_EPOCH || error == Errors.MESSAGE_TOO_LARGE) {
-            // It has passed the stamp, or takes no batch at all.
-            return Result.ok(OptionalLong.empty());
-        }
-        if (error != Errors.INVALID_TIMESTAMP) {
+        if (error.exception() instanceof RetriableException || error == Errors.UNKNOWN_SERVER_ERROR) {
             return Answers.failure("write to " + leader.partition(), error);
+        }
+        if (error != Errors.INVALID_TIMESTAMP && error != Errors.NONE) {
+            // It has passed the stamp, or has an objection that the next real batch will hear too.
+            return Result.ok(OptionalLong.empty());
         }
         Matcher range = RANGE.matcher(answer.recordErrors().stream()
                 .map(each -> Objects.toString(each.batchIndexErrorMessage(), ""))
                 .findFirst()
                 .orElse(""));
         if (!range.find()) {
-            return Answers.refused(
-                    "the leader of " + leader.partition()
-                            + " does not say which timestamps it takes, as Kafka 3.9 to 4.4 do, so its clock cannot be checked");
+            if (unreadable.add(leader.broker())) {
+                LOG.warn("The broker at {} does not say which timestamps it takes, as Kafka 3.9 to 4.4 do. Keep its clock in step with the"
+                        + " other brokers', since results cannot be checked against it", leader.broker());
+            }
+            return Result.ok(OptionalLong.empty());
         }
         long millis = Long.parseLong(range.group(1)) + beforeMillis;
         // With no limit on the future, the broker's sum overflows just as this one does.

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -76,9 +77,11 @@ class KafkaLogIT extends LogContract {
     }
 
     /** A topic may lose its limit on old stamps while a question about its broker's clock is on its way. */
-    @Test
-    void theBatchThatAsksForABrokersTimeIsNotWrittenEvenIfItsStampIsTaken() {
-        Partition partition = newPartition();
+    @ParameterizedTest
+    @CsvSource({"message.timestamp.type, CreateTime", "message.timestamp.type, LogAppendTime", "cleanup.policy, compact"})
+    void theBatchThatAsksForABrokersTimeIsNotWrittenEvenIfItsStampIsTaken(String setting, String value) {
+        Partition partition = new Partition(kafka.createTopic(1, Map.of(setting, value)), 0);
+        extent(partition);
         Timers timers = new Timers();
         Connections connections = new Connections(new AdminClientConfig(kafka.config), timers);
         Brokers brokers = new Brokers(KafkaLog.bootstrapAddresses(new AdminClientConfig(kafka.config)), connections);
