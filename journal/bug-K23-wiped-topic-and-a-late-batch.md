@@ -1,6 +1,6 @@
 # K23. A batch is repeated if its topic is wiped while a copy is on its way
 
-**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned or has its broker restarted, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again. Do not empty or re-create an output until the output's `message.timestamp.before.max.ms` has passed since then.
+**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned or has its broker restarted, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again, and `status` then names its offsets. Do not empty or re-create an output until the output's `message.timestamp.before.max.ms` has passed since then.
 
 ## How it showed
 In the simulator, a worker's batch was held in its socket and the finisher published it. Five seconds later the topic was re-created, or purged and reassigned. When the cut healed, the record came again.
@@ -13,21 +13,44 @@ The limit on old stamps relies on a broker forgetting a producer only by age. A 
 The re-created topic is fixed from Kafka 4.1 on. A batch now names the topic id of its floor, which is the topic that its evidence is about. The broker refuses a request for another id, and the client refuses
 a batch that had not left yet, on any version. The publisher then searches. That costs a search and a fence check after a re-creation, and a write that was unanswered just then is now a doubt where it used to be sent again.
 
-The rest cannot be fixed at a price that the job's other promises allow. Take two runs in which a worker goes silent with a batch committed, and the finisher finds that the partition lacks it.
+### Why the rest is not prevented
+Kafka 4.4's `UnifiedLog.append`, `LogValidator` and `ProducerAppendInfo` judge a batch by its size, its records, its stamps and the partition's memory of its producer. A batch cannot name an offset or a leader epoch,
+and a partition with no memory takes any sequence and any epoch from 0 on. Only a transactional batch is checked against anything outside the partition.
+
+Take two runs in which a worker goes silent with a batch committed, and the finisher finds that the partition lacks it.
 In the first the worker has died before it sent anything. In the second its request sits in a socket or a frozen machine. The finisher sees the same in both, and the wipe lies in the future.
 After the wipe the broker holds nothing of the producer, and a write names no leader epoch, so only the stamp is left to refuse the late copy. Whatever was published since, by the finisher or by a successor, is then repeated or overtaken.
 To be safe in the second run, the finisher must therefore publish nothing, and hand over nothing, until the limit has passed. It must then do so in the first run too, which is every ordinary crash under load.
 A worker would have to do the same after every write that times out. Each would take five minutes instead of seconds, to guard against an operator who empties and moves a live output within those minutes.
 
+That wait was built and run. Before each search, `OutputQueue` waited until no earlier request could be taken, and a write that timed out led to a search. The test for a purged and reassigned topic then passed.
+But the finisher published after 602 s where it had taken milliseconds, and a failover hands over no range before that. WAITRESULT
+So every crash under load, and every timed-out write, became an outage of ten minutes. That is a worse bug than this one, and the wait was taken out.
+
+Acting once a purge is seen was weighed too. The job cannot make the broker remember again, since Kafka takes no empty batch and a marker needs rights on the whole cluster. It could lower the topic's limit until the copy is too old,
+but that loses the race against a copy that comes before its next look. It would also refuse other producers' records after an ordinary power cut, since the job itself empties the topics between stages.
+
 Waiting only where a wipe has been seen does not help, since a copy that is published after the wipe is remembered. A skip publishes no copy, and it does wait ([K24](bug-K24-skipped-record-comes-late.md)).
 Kafka's transactions keep a producer's epoch outside the partition, and would close the gap. They would replace the way that outputs are published.
 
+### The repeat is no longer silent
+A publisher notes each partition for which a request went unanswered, and a finisher each one that it had to search. `RepeatWatch` looks for those copies until their stamps have expired: the worker while it lives, and then the leading controller.
+`status` names the offsets of one that was written, and the job is unhealthy until `accept-loss`.
+
+The watch asks only for the partitions' ends, every few seconds. After an election it asks whether the broker knows the producer, and then reads the batch headers since its last look, once. A batch counts as a repeat only if a later leader,
+or another topic, wrote it after the place where those sequences were known to end. So a finisher's own copy is none.
+
+It costs a field in commits and reports, and four new events in the control log, which an earlier build cannot read. It misses a repeat that is itself deleted before the next look, or whose producer expires while no controller runs.
+It gives up the oldest of over 4,096 copies, and those of a term that `replace-journal` ends. If the first copy was lost in an unclean election, the second may be reported though the log has it only once.
+
 ## Test
 `LateOutputTest.aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile` passes for a re-created topic, and failed before. For a purged and reassigned one it is expected to fail.
+`WipedOutputTest` has the repeat reported behind a live worker, a dead one and a change of controller, and nothing reported for a copy that the broker knows. Its four cases with a repeat fail if the watch finds nothing.
+`OperatedLogContract.aCopyThatAWipedPartitionTookIsFoundAndNoOtherBatchIs` has Kafka 3.9 and 4.4 take such a copy, and finds it.
 `OperatedLogContract.aBatchForATopicThatHasBeenCreatedAgainIsNotWrittenOnceTheClientKnows` holds Kafka and the simulator to the rule.
 
 ## Attacked
 The argument holds, but it shows a price and not that no fix exists. Waiting out the limit in every failover would close the gap. At five minutes no crash would be recovered in the promised time.
-A limit of a few seconds would make the wait bearable, but then a slow follower or a clock that is seconds off stalls the output, and so do its other producers. Neither was built.
+A limit of a few seconds would make the wait bearable, but then a slow follower or a clock that is seconds off stalls the output, and so do its other producers. The wait has since been built, as told above.
 A higher producer epoch does not help, since it is wiped with the rest, and a stamp cannot be made to expire early without changing the results' timestamps.
 The summary above had left out that a restart makes a broker forget an emptied partition's producers too. With the topic's id taken out of the batch, the test for a re-created topic fails.

@@ -25,3 +25,7 @@ Only a write to the output and the journal in one step, as by Kafka's transactio
 The first reproduction still blocked with SIGTERM, which is fixed as [H5](bug-H5-controller-stopped-right-after-its-workers.md). Without `quit`, the test of SIGTERM with no controller fails.
 On real processes `down` ended every process, and `up` came back healthy at the same size. It took 5 s for a sound job, 12 s with frozen workers, and 32 s with a frozen broker or controller, since the 10 s do not bound a call for the status.
 The argument about a power cut holds. Counting the deleted offsets would settle many real cases, but only by assuming that nobody else writes to the output.
+
+A second reader agrees, for outputs that are published without transactions. Publishing before the commit would show readers results that never count. A record of the job's own beside each batch does not help, since Kafka writes
+the partitions of one request separately, and one inside the output is deleted with the batch. The two runs need two writers of one partition, or a foreign one, and the job cannot rule out the latter.
+So "cannot be fixed" means without transactions. Nobody has tried those.

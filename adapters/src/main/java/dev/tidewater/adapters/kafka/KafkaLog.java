@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
@@ -301,6 +302,13 @@ public final class KafkaLog implements Log, AutoCloseable {
         Consumer<Leader> check =
                 leader -> new ReceiptCheck(routes, connections, offsets, leader, receipt, answer).start();
         io.submit(() -> routes.find(receipt.partition(), Answers.onOk(answer, check)));
+    }
+
+    @Override
+    public void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
+        Consumer<Result<List<LateCopy.Repeat>>> answer = routes.watching(io.onLoop(then));
+        Consumer<Leader> search = leader -> new RepeatSearch(connections, leader, copy, answer).start(offsets, from);
+        io.submit(() -> routes.find(copy.partition(), Answers.onOk(answer, search)));
     }
 
     @Override

@@ -1,10 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import org.apache.kafka.common.errors.RetriableException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.HashSet;
-import java.util.Set;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
 
@@ -14,16 +9,21 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the clock of each broker that takes outputs, and keeps stamps from being ahead of it.
@@ -99,8 +99,9 @@ final class LeaderClocks {
     }
 
     private boolean tellsNoTime(Leader leader) {
-        return unreadable.contains(leader.broker()) || timers.nowMillis()
-                < unlimitedUntilMillis.getOrDefault(leader.partition().topic(), Long.MIN_VALUE);
+        return unreadable.contains(leader.broker())
+                || timers.nowMillis()
+                        < unlimitedUntilMillis.getOrDefault(leader.partition().topic(), Long.MIN_VALUE);
     }
 
     private void noteIfUnlimited(Leader leader, boolean toldTheTime) {
@@ -175,8 +176,10 @@ final class LeaderClocks {
                 .orElse(""));
         if (!range.find()) {
             if (unreadable.add(leader.broker())) {
-                LOG.warn("The broker at {} does not say which timestamps it takes, as Kafka 3.9 to 4.4 do. Keep its clock in step with the"
-                        + " other brokers', since results cannot be checked against it", leader.broker());
+                LOG.warn(
+                        "The broker at {} does not say which timestamps it takes, as Kafka 3.9 to 4.4 do. Keep its clock in step with the"
+                                + " other brokers', since results cannot be checked against it",
+                        leader.broker());
             }
             return Result.ok(OptionalLong.empty());
         }

@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -53,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The port's contract on a real broker, and what only Kafka's own clients can put in a topic or see in one. */
@@ -78,7 +78,8 @@ class KafkaLogIT extends LogContract {
 
     /** A topic may lose its limit on old stamps while a question about its broker's clock is on its way. */
     @ParameterizedTest
-    @CsvSource({"message.timestamp.type, CreateTime", "message.timestamp.type, LogAppendTime", "cleanup.policy, compact"})
+    @CsvSource({"message.timestamp.type, CreateTime", "message.timestamp.type, LogAppendTime", "cleanup.policy, compact"
+    })
     void theBatchThatAsksForABrokersTimeIsNotWrittenEvenIfItsStampIsTaken(String setting, String value) {
         Partition partition = new Partition(kafka.createTopic(1, Map.of(setting, value)), 0);
         extent(partition);

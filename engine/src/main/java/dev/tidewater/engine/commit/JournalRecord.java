@@ -6,6 +6,7 @@ import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
@@ -27,6 +28,7 @@ public sealed interface JournalRecord {
      * @param silentOutputs blocked partitions to which the term has no batch on its way, and sends none before another commit
      * @param outputEnds with a restatement, and including this commit's own outputs. Earlier releases wrote none
      * @param receipts all of the term's with a restatement, and otherwise the new ones
+     * @param lateCopies likewise
      */
     @Case(1)
     record Commit(
@@ -39,7 +41,8 @@ public sealed interface JournalRecord {
             @Field(8) List<Partition> silentOutputs,
             @Field(33) List<OutputEnds> outputEnds,
             @Field(34) List<Receipt> receipts,
-            @Field(value = 35, optional = true) long address)
+            @Field(value = 35, optional = true) long address,
+            @Field(95) List<LateCopy> lateCopies)
             implements JournalRecord, Addressed {
         /** One that tells nothing of earlier outputs. */
         public Commit(
@@ -60,7 +63,8 @@ public sealed interface JournalRecord {
                     silentOutputs,
                     List.of(),
                     List.of(),
-                    0);
+                    0,
+                    List.of());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -74,6 +75,9 @@ final class OutputQueue {
 
     /** The records before this sequence may have been written by requests that were never answered. */
     private long unansweredThrough;
+
+    /** Copies of the records before this sequence are being watched for. */
+    private long watchedThrough;
 
     /** Where a fenced term's records end, if they are added a few at a time. */
     private long expectedEnd;
@@ -334,7 +338,18 @@ final class OutputQueue {
         backlog.advanceBy(request.batch().count());
         Receipt.Batch last = new Receipt.Batch(producerId, (nextKafkaSequence() - 1) & Integer.MAX_VALUE);
         watch.receipts().add(new Receipt(partition, end, Optional.of(last)));
+        noteLateCopies(end);
         proceedOnLatestCommit();
+    }
+
+    /** Once the partition has all the records that an unanswered request may hold, a {@link RepeatWatch} looks for that request. */
+    private void noteLateCopies(Position end) {
+        long sentThrough =
+                unfenced.get().isPresent() ? unansweredThrough : Math.max(expectedEnd, backlog.endSequence());
+        if (sentThrough > watchedThrough && backlog.nextSequence() >= sentThrough) {
+            watchedThrough = sentThrough;
+            watch.copies().add(new LateCopy(partition, producerId, (nextKafkaSequence() - 1) & Integer.MAX_VALUE, end));
+        }
     }
 
     /**
@@ -396,6 +411,7 @@ final class OutputQueue {
             ports.witness().saw(wrapped ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
             backlog.advanceBy(ahead);
             watch.receipts().add(new Receipt(partition, trace.end(), Optional.empty()));
+            noteLateCopies(trace.end());
             doubt = Optional.empty();
         }
         if (ahead > 0 || trace.remembered()) {

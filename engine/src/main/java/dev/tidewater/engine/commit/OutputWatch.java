@@ -39,6 +39,7 @@ public final class OutputWatch {
     private final Set<String> askingForLimit = new HashSet<>();
 
     private final OwnReceipts receipts;
+    private final OwnCopies copies = new OwnCopies();
 
     /** One that surveys nothing, and learns a topic's limit only when a batch is refused. */
     public OutputWatch(Ports ports) {
@@ -58,6 +59,10 @@ public final class OutputWatch {
 
     public OwnReceipts receipts() {
         return receipts;
+    }
+
+    OwnCopies copies() {
+        return copies;
     }
 
     public boolean isReady() {

@@ -152,6 +152,10 @@ public final class Publisher {
         return watch.receipts();
     }
 
+    public OwnCopies copies() {
+        return watch.copies();
+    }
+
     public long publishedThrough() {
         return publishedThrough;
     }

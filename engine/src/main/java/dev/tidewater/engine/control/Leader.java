@@ -20,6 +20,7 @@ import dev.tidewater.engine.control.remedies.HungCalls;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
 import dev.tidewater.engine.control.remedies.LostTails;
 import dev.tidewater.engine.control.remedies.Remedies;
+import dev.tidewater.engine.control.remedies.RepeatedResults;
 import dev.tidewater.engine.control.remedies.StoreAcceptor;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
@@ -76,6 +77,7 @@ final class Leader implements Exchange.Handler {
     private final JournalReplacer journalReplacer;
 
     private final LostTails lostTails;
+    private final RepeatedResults repeats;
     private final Overview overview;
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
@@ -104,6 +106,7 @@ final class Leader implements Exchange.Handler {
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
         this.lostTails = new LostTails(context, closingTerms);
+        this.repeats = new RepeatedResults(context);
         this.remedies = new Remedies(
                 context,
                 roster,
@@ -113,6 +116,7 @@ final class Leader implements Exchange.Handler {
                 hungCalls,
                 new StoreAcceptor(guard, markers),
                 lostTails,
+                repeats,
                 journalReplacer);
         this.tableWaits = new TableWaits(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
@@ -121,6 +125,7 @@ final class Leader implements Exchange.Handler {
         overview.alsoReport(journalReplacer::problems);
         overview.alsoReport(lostTails::problems);
         overview.alsoReport(audit::problems);
+        overview.alsoReport(repeats::problems);
         overview.alsoReport(hungCalls::problems);
         overview.alsoReport(detector::problems);
     }
@@ -139,6 +144,7 @@ final class Leader implements Exchange.Handler {
         leader.journal.start();
         leader.lostTails.start();
         copies.start();
+        leader.repeats.start();
         leader.collector.start();
         leader.savepoints.start();
         leader.overview.start();
@@ -245,6 +251,7 @@ final class Leader implements Exchange.Handler {
             lostTails.onReport(report);
             report.released().forEach(this::close);
             audit.onCheck(report.store());
+            report.repeats().forEach(repeats::onRepeat);
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
         }

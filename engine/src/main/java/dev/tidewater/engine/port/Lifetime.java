@@ -319,6 +319,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
+            outer.log().findRepeats(copy, from, whileAlive(then));
+        }
+
+        @Override
         public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
             outer.log().estimateEnds(topic, partitions, whileAlive(then));
         }

@@ -254,6 +254,11 @@ public interface Log {
         then.accept(Result.ok(false));
     }
 
+    /** Finds the replicated batches, from a position on, that are a late copy. Another topic of the name is read from its start. */
+    default void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
+        then.accept(Result.ok(List.of()));
+    }
+
     /** The ends of a topic's first so many partitions, with one request to each leader. Any of them may be out of date. */
     void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then);
 

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.wire.Field;
@@ -25,6 +26,7 @@ import java.util.Optional;
  * @param lostOutputs what outputs had acknowledged to this term and no longer have
  * @param fallbacks now and then, checkpoints with no spans whose outputs are published
  * @param unjournaledReceipts all of the term's once its journal is waived, since no closer will find them there
+ * @param repeats where late copies of its results have been written
  */
 public record Report(
         @Field(1) Stance stance,
@@ -47,4 +49,5 @@ public record Report(
         @Field(71) Optional<String> fault,
         @Field(33) List<Receipt> lostOutputs,
         @Field(34) List<Checkpoint> fallbacks,
-        @Field(90) List<Receipt> unjournaledReceipts) {}
+        @Field(90) List<Receipt> unjournaledReceipts,
+        @Field(95) List<LateCopy.Repeat> repeats) {}

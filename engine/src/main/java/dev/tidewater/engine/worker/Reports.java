@@ -106,7 +106,8 @@ final class Reports {
                         .or(() -> Optional.of("it cannot reach the store").filter(_ -> guard.isUnreachable())),
                 committer.lostOutputs(),
                 stored,
-                committer.unjournaledReceipts());
+                committer.unjournaledReceipts(),
+                committer.repeats());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

@@ -303,6 +303,26 @@ public abstract class OperatedLogContract extends LogCalls {
     }
 
     @Test
+    void aCopyThatAWipedPartitionTookIsFoundAndNoOtherBatchIs() {
+        Partition partition = newPartition();
+        long producer = newProducerId();
+        Position end = valueOf(publish(partition, producer, 0, "a", "b"));
+        LateCopy copy = new LateCopy(partition, producer, 1, end);
+        assertThat(valueOf(
+                        this.<List<LateCopy.Repeat>>settle(then -> log().findRepeats(copy, Position.BEGINNING, then))))
+                .isEmpty();
+
+        operator().deleteRecords(partition, end.offset());
+        operator().reassign(partition);
+        valueOf(publish(partition, newProducerId(), 0, "other"));
+        valueOf(publish(partition, producer, 0, "a", "b"));
+        valueOf(publish(partition, producer, 2, "c"));
+
+        assertThat(valueOf(this.<List<LateCopy.Repeat>>settle(then -> log().findRepeats(copy, end, then))))
+                .containsExactly(new LateCopy.Repeat(identified(partition), 3, 4));
+    }
+
+    @Test
     void aReadStopsAtAnOpenTransactionAlthoughThePartitionsEndIsPastIt() {
         Partition partition = newPartition();
         long producer = newProducerId();

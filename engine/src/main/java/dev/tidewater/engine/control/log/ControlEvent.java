@@ -5,6 +5,7 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.TopicId;
@@ -188,6 +189,23 @@ public sealed interface ControlEvent {
     @Case(38)
     record LossesAccepted(@Field(83) List<Term> inDoubt) implements OfTails {}
 
+    /** A step in the watch for late copies; see {@link LoggedRepeats}. */
+    sealed interface OfRepeats extends ControlEvent {}
+
+    /** A term ends, and requests of its own or of its finishers may still bring these. */
+    @Case(95)
+    record CopiesAwaited(@Field(1) List<LateCopy> copies) implements OfRepeats {}
+
+    @Case(96)
+    record CopiesExpired(@Field(1) List<LateCopy> copies) implements OfRepeats {}
+
+    @Case(97)
+    record RepeatFound(@Field(1) LateCopy.Repeat repeat) implements OfRepeats {}
+
+    /** An operator has seen every repeat that is logged. */
+    @Case(98)
+    record RepeatsAccepted() implements OfRepeats {}
+
     /** An open epoch can go back to this checkpoint, which has no spans, if its journal and its owner are both lost. */
     @Case(39)
     record FallbackMoved(@Field(1) Checkpoint fallback) implements ControlEvent {}
@@ -217,7 +235,8 @@ public sealed interface ControlEvent {
             @Field(33) Optional<LoggedTails.Restated> tails,
             @Field(34) List<Checkpoint> fallbacks,
             @Field(70) Optional<Stop> stop,
-            @Field(53) Optional<String> chosenInstance)
+            @Field(53) Optional<String> chosenInstance,
+            @Field(95) Optional<LoggedRepeats> repeats)
             implements ControlEvent {}
 
     /**

@@ -52,6 +52,7 @@ public final class ControlState {
     private Provenance provenance = Provenance.NONE;
     private LoggedRemedies remedies = LoggedRemedies.NONE;
     private LoggedTails tails = new LoggedTails();
+    private LoggedRepeats repeats = LoggedRepeats.NONE;
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
@@ -86,6 +87,7 @@ public final class ControlState {
                 stop = stop.filter(it -> !savings.getLast().undoes(it));
             }
             case ControlEvent.OfTails step -> tails.apply(step);
+            case ControlEvent.OfRepeats step -> repeats = repeats.after(step);
             case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
             case ControlEvent.Admitted(Admission admission, Code code, long timeoutMillis) -> {
                 add(new Member(
@@ -172,7 +174,8 @@ public final class ControlState {
                 Optional.of(tails.restate()),
                 List.copyOf(fallbacks.values()),
                 stop,
-                chosenInstance);
+                chosenInstance,
+                Optional.of(repeats));
     }
 
     /** Counts events, across all leaders. */
@@ -227,6 +230,10 @@ public final class ControlState {
 
     public Optional<Checkpoint> fallbackOf(Epoch epoch) {
         return Optional.ofNullable(fallbacks.get(epoch));
+    }
+
+    public LoggedRepeats repeats() {
+        return repeats;
     }
 
     public LoggedTails tails() {
@@ -445,6 +452,7 @@ public final class ControlState {
         fallbacks.clear();
         restated.fallbacks().forEach(fallback -> fallbacks.put(fallback.epoch(), fallback));
         tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
+        repeats = restated.repeats().orElse(LoggedRepeats.NONE);
         chosenInstance = restated.chosenInstance();
         savings.clear();
         savings.addAll(restated.savings());

@@ -89,6 +89,7 @@ public final class Assignments {
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.OfTails _,
+                    ControlEvent.OfRepeats _,
                     ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
                     ControlEvent.Concluded _,

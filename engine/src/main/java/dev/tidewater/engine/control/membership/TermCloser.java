@@ -10,13 +10,16 @@ import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.LogScan;
 import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.Decisions;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -27,6 +30,7 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +63,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Publisher publisher;
     private final Backoff fencing;
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
+    private final List<LateCopy> lateCopies = new ArrayList<>();
+    private final Decisions decisions;
     private RecoveryPoint from;
     private CommitSequence commits;
     private Finisher finisher;
@@ -85,6 +91,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             Sequel sequel) {
         this.state = context.state();
         this.ports = context.ports();
+        this.decisions = context.decisions();
         this.from = from;
         this.reportedCommits = reportedCommits;
         this.budget = shared.budget();
@@ -222,7 +229,15 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             long offset = endOffset.get();
             endOffset = Optional.empty();
             unlogged.accept(tail.handOver(publisher.receipts().all()));
+            handOverLateCopies();
             sequel.onClosed(checkpoints.values(), offset);
+        }
+    }
+
+    private void handOverLateCopies() {
+        lateCopies.addAll(publisher.copies().copies());
+        if (!lateCopies.isEmpty()) {
+            decisions.decide(new ControlEvent.CopiesAwaited(List.copyOf(lateCopies)));
         }
     }
 
@@ -289,6 +304,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
 
     private void replay(Commit commit, long offset) {
         finisher.onCommit(commit);
+        commit.restatement().ifPresent(_ -> lateCopies.clear());
+        lateCopies.addAll(commit.lateCopies());
         tail.onCommit(commit);
         lastCommit = commit.number();
         lastCommitsLeaderEpoch = OptionalInt.of(leaderEpoch);

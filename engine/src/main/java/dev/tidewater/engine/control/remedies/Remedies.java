@@ -33,6 +33,7 @@ public final class Remedies {
     private final InputWatch inputWatch;
     private final StoreAcceptor storeAcceptor;
     private final LostTails lostTails;
+    private final RepeatedResults repeats;
     private final JournalReplacer journalReplacer;
 
     public Remedies(
@@ -44,10 +45,12 @@ public final class Remedies {
             HungCalls hungCalls,
             StoreAcceptor storeAcceptor,
             LostTails lostTails,
+            RepeatedResults repeats,
             JournalReplacer journalReplacer) {
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
         this.lostTails = lostTails;
+        this.repeats = repeats;
         this.hungCalls = hungCalls;
         this.context = context;
         this.state = context.state();
@@ -90,7 +93,7 @@ public final class Remedies {
         switch (request.remedy()) {
             case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
-            case Remedy.AcceptLoss _ -> then.accept(lostTails.assess());
+            case Remedy.AcceptLoss _ -> then.accept(repeats.assess(lostTails.assess()));
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);

@@ -9,8 +9,10 @@ import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.commit.RepeatWatch;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
@@ -123,6 +125,8 @@ public final class Committer {
         this.publisher = Publisher.ofOwnTerm(
                 facilities.ports(), partition, admission.producerId(), outputs, this::checkFence, this::onProgress);
         publisher.receipts().watch(settings.failureTimeout().multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
+        new RepeatWatch(facilities.ports(), publisher.copies())
+                .start(settings.failureTimeout().multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
         this.recoveryPoints = new RecoveryPoints(loop, settings, new RecoveryPoint(1, admission.startOffset()));
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
@@ -360,6 +364,10 @@ public final class Committer {
         return publisher.receipts().lost();
     }
 
+    public List<LateCopy.Repeat> repeats() {
+        return publisher.copies().repeats();
+    }
+
     private void seal(long now) {
         RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
         List<JournalRecord.Section> sections = new ArrayList<>();
@@ -382,7 +390,8 @@ public final class Committer {
                 publisher.silentOutputs(),
                 restated.isPresent() ? draft.outputEnds() : List.of(),
                 publisher.receipts().takeForCommit(restated.isPresent()),
-                journal.address());
+                journal.address(),
+                publisher.copies().takeForCommit(restated.isPresent()));
         pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
@@ -433,7 +442,8 @@ public final class Committer {
                 commit.silentOutputs(),
                 commit.outputEnds(),
                 commit.receipts(),
-                commit.address());
+                commit.address(),
+                commit.lateCopies());
         // A backlog that never fits has stopped processing, so the journal hardly grows.
         return Optional.of(carrying).filter(it -> payloadBytes(it) <= MOST_PAYLOAD_BYTES);
     }

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.cluster;
 
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
@@ -30,6 +31,15 @@ final class FalseAlarms implements SimPartition.Observer {
         }
     }
 
+    /** The first copy may have gone with a tail or a whole topic, after a reader had seen it. */
+    private boolean mayHaveRepeated(LateCopy.Repeat repeat) {
+        Partition name = repeat.partition();
+        SimPartition partition = kafka.partitions(name.topic(), name.topicId()).get(name.index());
+        return partition.hasLostBefore(Long.MAX_VALUE)
+                || kafka.wasEverDeleted(name.topic())
+                || partition.hasRepeatAt(repeat.firstOffset());
+    }
+
     private boolean isFalseAlarm(ControlEvent event) {
         return switch (event) {
             case ControlEvent.OutputLost(Receipt receipt) ->
@@ -38,6 +48,7 @@ final class FalseAlarms implements SimPartition.Observer {
                         .hasLostBefore(receipt.end().offset());
             case ControlEvent.CommitsLost _ ->
                 kafka.partitions(Cluster.TOPICS.journal()).stream().noneMatch(it -> it.hasLostBefore(Long.MAX_VALUE));
+            case ControlEvent.RepeatFound(LateCopy.Repeat repeat) -> !mayHaveRepeated(repeat);
             default -> false;
         };
     }

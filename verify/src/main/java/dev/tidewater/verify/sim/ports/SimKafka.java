@@ -26,6 +26,7 @@ public final class SimKafka {
     private final Map<String, TopicId> ids = new HashMap<>();
     private final Map<String, Integer> maxMessageBytes = new HashMap<>();
     private final Map<String, Integer> outdatedCounts = new HashMap<>();
+    private final Set<String> everDeleted = new HashSet<>();
     private final Set<String> offline = new HashSet<>();
     private final Set<String> knownOffline = new HashSet<>();
     private final List<Broker> brokers = new ArrayList<>();
@@ -88,10 +89,15 @@ public final class SimKafka {
         List<SimPartition> old = partitions(topic);
         brokers.forEach(broker -> broker.led.removeAll(old));
         deleted.put(idOf(topic), old);
+        everDeleted.add(topic);
         topics.remove(topic);
         ids.remove(topic);
         outdatedCounts.remove(topic);
         grow(topic, count);
+    }
+
+    public boolean wasEverDeleted(String topic) {
+        return everDeleted.contains(topic);
     }
 
     public TopicId idOf(String topic) {

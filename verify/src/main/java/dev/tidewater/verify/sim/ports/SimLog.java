@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Gathering;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.LeaderClock;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
@@ -380,6 +381,15 @@ public final class SimLog implements Log {
                 partition,
                 then,
                 (leader, answer) -> answer.accept(Result.ok(leader.hasLost(receipt, kafka.idOf(partition.topic())))));
+    }
+
+    @Override
+    public void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
+        callConfirmed(
+                copy.partition(),
+                then,
+                (leader, answer) -> answer.accept(Result.ok(leader.findRepeats(
+                        copy, from, kafka.idOf(copy.partition().topic())))));
     }
 
     @Override

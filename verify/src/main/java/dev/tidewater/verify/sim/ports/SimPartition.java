@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.ports;
 
 import static dev.tidewater.verify.sim.ports.StoredBatch.firstEndingAfter;
 
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -477,6 +478,27 @@ public final class SimPartition {
             world.coverage().reached(Situation.FORGOTTEN_BATCH_FOUND);
         }
         then.accept(Result.ok(trace));
+    }
+
+    List<LateCopy.Repeat> findRepeats(LateCopy copy, Position from, TopicId topicId) {
+        long offset = Math.max(start, from.topicId().contradicts(topicId) ? 0 : from.offset());
+        return batches.subList(0, replicatedBatches).stream()
+                .filter(batch -> batch.end() > offset && batch.producerId() == copy.producerId())
+                .filter(batch -> copy.isRepeatedBy(
+                        new Position(topicId, batch.base(), epochAt(batch.base())), batch.firstSequence()))
+                .map(batch -> new LateCopy.Repeat(
+                        new Partition(name.topic(), name.index(), topicId), batch.base(), batch.end() - 1))
+                .toList();
+    }
+
+    /** Whether the batch at an offset begins with a sequence that its producer had used here before. */
+    public boolean hasRepeatAt(long offset) {
+        int index = firstEndingAfter(batches, offset);
+        StoredBatch batch = batches.get(index);
+        return batches.subList(0, index).stream()
+                .anyMatch(earlier -> earlier.producerId() == batch.producerId()
+                        && ((batch.firstSequence() - earlier.firstSequence()) & Integer.MAX_VALUE)
+                                < earlier.entries().size());
     }
 
     boolean hasLost(Receipt receipt, TopicId topicId) {

@@ -1,0 +1,153 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.verify.sim.ports.SimLog;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An output is emptied and moved while a copy of a batch is on its way. The repeat cannot be refused, but it must not be silent. */
+class WipedOutputTest extends StagedCounts {
+    /** What becomes of the worker whose request is held up. */
+    enum Sender {
+        LIVES,
+        DIES_AT_ONCE,
+        DIES_AFTER_ITS_RETRY,
+        DIES_AND_SO_DO_THE_CONTROLLERS
+    }
+
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean holdsNext;
+    private boolean failsHeld;
+    private int questions;
+
+    @BeforeEach
+    void start() {
+        cluster.kafka().setMostStampAgeMillis(300_000);
+        cluster.tap((_, ports) -> holding(ports));
+        startAndCountTwo();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theStatusNamesTheOffsetsOfARepeatUntilAnOperatorHasSeenThem(Sender sender) {
+        holdACopyOfTheThird(sender);
+        only(COUNTS.topic()).trim(3);
+        only(COUNTS.topic()).rebuildFromRecords();
+        pass(20);
+        assertThat(problems()).isEmpty();
+
+        held.getFirst().run();
+        count(1);
+        pass(20);
+
+        assertThat(counts()).containsExactly(1L, 2L, 3L, 3L, 4L);
+        assertThat(problems())
+                .singleElement()
+                .asString()
+                .contains("a second time, at offsets 3 to 3 of counts-0", "accept-loss");
+        restart(cluster.controllers());
+        pass(20);
+        assertThat(problems()).hasSize(1);
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(20);
+        assertThat(problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCopyThatTheBrokerKnowsIsNoRepeat(Sender sender) {
+        holdACopyOfTheThird(sender);
+        only(COUNTS.topic()).rebuildFromRecords();
+
+        held.getFirst().run();
+        count(20);
+
+        assertRight(23);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void theWatchEndsWhenTheCopysStampHasExpired() {
+        holdACopyOfTheThird(Sender.DIES_AT_ONCE);
+        questions = 0;
+        pass(620);
+        assertThat(questions).isPositive();
+
+        questions = 0;
+        pass(60);
+
+        assertThat(questions).isZero();
+    }
+
+    private void holdACopyOfTheThird(Sender sender) {
+        holdsNext = true;
+        failsHeld = sender == Sender.LIVES || sender == Sender.DIES_AFTER_ITS_RETRY;
+        count(1);
+        if (sender == Sender.DIES_AFTER_ITS_RETRY) {
+            pass(5);
+        }
+        if (sender != Sender.LIVES) {
+            restart(cluster.workers());
+        }
+        pass(10);
+        if (sender == Sender.DIES_AND_SO_DO_THE_CONTROLLERS) {
+            restart(cluster.controllers());
+            pass(10);
+        }
+        assertThat(held).hasSize(1);
+        assertRight(3);
+    }
+
+    /** Another client delivers the held request, as a socket does whatever becomes of its process. */
+    @SuppressWarnings("unchecked")
+    private Ports holding(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    questions += method.getName().equals("findStampLimit") ? 1 : 0;
+                    if (!holdsNext || !method.getName().equals("publish")) {
+                        return method.invoke(ports.log(), arguments);
+                    }
+                    holdsNext = false;
+                    held.add(() -> new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
+                            .publish(
+                                    (Partition) arguments[0],
+                                    (long) arguments[1],
+                                    (int) arguments[2],
+                                    (int) arguments[3],
+                                    (byte[]) arguments[4],
+                                    (Log.Compression) arguments[5],
+                                    (long) arguments[6],
+                                    _ -> {}));
+                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                    if (failsHeld) {
+                        ports.loop()
+                                .schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+                    }
+                    return null;
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+}
