@@ -99,6 +99,16 @@ public interface Log {
     }
 
     /**
+     * Fails with {@link Result.Fault#TRUNCATED} if the log no longer has the batch that an earlier read, in any process, found
+     * before this offset. It succeeds if retention or compaction has removed or changed that batch.
+     *
+     * @param lastBatch from that read's {@link Records.Seal}
+     */
+    default void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
+        then.accept(Result.ok(Result.Done.DONE));
+    }
+
+    /**
      * Finds an end that is past every record acknowledged, to anybody, before this call. It fails rather than take the word
      * of a leader that may have been deposed, so like a write it needs the partition's replicas.
      */
@@ -110,6 +120,11 @@ public interface Log {
      */
     default void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         extent(partition, then);
+    }
+
+    /** For at least how many milliseconds the writes that a topic's leaders hold now wait for followers. It fails if that is over a second. */
+    default void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(0L));
     }
 
     /** Asks only the broker that is thought to lead, whose answer may be out of date. Nothing may be concluded from its end. */
@@ -257,6 +272,11 @@ public interface Log {
     /** Finds the replicated batches, from a position on, that are a late copy. Another topic of the name is read from its start. */
     default void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
         then.accept(Result.ok(List.of()));
+    }
+
+    /** Changes whenever a broker may have restarted and kept its leader epochs. It stays 0 with brokers that never do that. */
+    default long unseenRestarts() {
+        return 0;
     }
 
     /** The ends of a topic's first so many partitions, with one request to each leader. Any of them may be out of date. */
