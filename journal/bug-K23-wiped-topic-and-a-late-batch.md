@@ -24,7 +24,7 @@ To be safe in the second run, the finisher must therefore publish nothing, and h
 A worker would have to do the same after every write that times out. Each would take five minutes instead of seconds, to guard against an operator who empties and moves a live output within those minutes.
 
 That wait was built and run. Before each search, `OutputQueue` waited until no earlier request could be taken, and a write that timed out led to a search. The test for a purged and reassigned topic then passed.
-But the finisher published after 602 s where it had taken milliseconds, and a failover hands over no range before that. WAITRESULT
+But the finisher published after 602 s where it had taken milliseconds, and a failover hands over no range before that. Sixteen tests of publishers failed with it. Four seeds of the simulator passed, but its limit is 21 s.
 So every crash under load, and every timed-out write, became an outage of ten minutes. That is a worse bug than this one, and the wait was taken out.
 
 Acting once a purge is seen was weighed too. The job cannot make the broker remember again, since Kafka takes no empty batch and a marker needs rights on the whole cluster. It could lower the topic's limit until the copy is too old,
@@ -40,7 +40,7 @@ A publisher notes each partition for which a request went unanswered, and a fini
 The watch asks only for the partitions' ends, every few seconds. After an election it asks whether the broker knows the producer, and then reads the batch headers since its last look, once. A batch counts as a repeat only if a later leader,
 or another topic, wrote it after the place where those sequences were known to end. So a finisher's own copy is none.
 
-It costs a field in commits and reports, and four new events in the control log, which an earlier build cannot read. It misses a repeat that is itself deleted before the next look, or whose producer expires while no controller runs.
+It costs a field in commits and reports, and four new events in the control log, which an earlier build cannot read. It misses a repeat that is itself deleted before the next look, or whose producer expires while no controller runs, or that follows a restart through which a Kafka 3.9 broker [kept its leader epoch](bug-I10-lost-output-tail-on-kafka-3-9.md).
 It gives up the oldest of over 4,096 copies, and those of a term that `replace-journal` ends. If the first copy was lost in an unclean election, the second may be reported though the log has it only once.
 
 ## Test

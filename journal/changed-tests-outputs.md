@@ -27,11 +27,12 @@
 | The tests of [H2](bug-H2-node-and-broker-share-a-wrong-clock.md), [I2](bug-I2-brokers-clock-blocks-a-new-worker.md) and [L5](bug-L5-outage-of-an-emptied-output.md) are no longer expected to fail | The assertions are the same. That of I2 now gives the journal three partitions, so that there are other brokers to ask. |
 | The simulator refuses a batch that was sent before an unclean election, if that was the only one since | Slightly fewer late batches are written. No real one can be, since it went to another broker. |
 | The planted bug `skip-while-a-batch-may-arrive` names `partitionOfFloor()` | The same edit, to code that has moved. |
+| The planted bug `stamp-a-batch-as-it-leaves` also leaves out the stamp's age | The same bug. The check against the output's broker would otherwise mend its stamp. |
 | `FalseAlarms` also checks each reported repeat ([K23](bug-K23-wiped-topic-and-a-late-batch.md)) | Stricter. |
 
 ## A second reading of `outputs.pml` after [K64](bug-K64-model-of-outputs-is-behind.md)
 The model is as strict as before. Its three promises, its bounds and its earlier faults are unchanged, and `forget()` does what it did. The shortcut and the re-created topic only add steps.
 One step is narrower: an owner that has sent nothing unanswered, and is not fenced, no longer doubts deleted offsets. The code does the same, and a repeat on that path would still break `exactlyOnceInOrder`.
-SPINRESULT
+Spin was run again. The whole model has no error, and without any one of its 18 safeguards the promise that is named beside it breaks.
 
 The new fault is weaker than Kafka in two ways. A topic is created again only when nothing is unreplicated, and it keeps its offsets, as if emptied. It also always refuses a batch that names the old id, which a Kafka before 4.1 does not ([K23](bug-K23-wiped-topic-and-a-late-batch.md)).
