@@ -113,6 +113,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
@@ -158,7 +159,8 @@ final class WorkerTerm implements Exchange.Handler {
                                 ports.loop(),
                                 settings.failureTimeout(),
                                 committer::unfencedNanos,
-                                committer::checkFence)),
+                                committer::checkFence,
+                                committer::restateSoon)),
                 pulse,
                 inputs,
                 draft,
@@ -183,7 +185,8 @@ final class WorkerTerm implements Exchange.Handler {
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault);
+        this.reports = new Reports(
+                workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault, unreachedInputs);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -200,6 +203,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
@@ -215,6 +219,7 @@ final class WorkerTerm implements Exchange.Handler {
                 first,
                 stance,
                 diskFault,
+                unreachedInputs,
                 onGranted,
                 onEnded);
         exchange.handleWith(term);
@@ -252,7 +257,10 @@ final class WorkerTerm implements Exchange.Handler {
                 }
                 ranges.values().forEach(range -> range.beginIfReady(handovers));
             }
-            case Message.Unchanged(Address controller) -> link.heardFrom(controller);
+            case Message.Unchanged unchanged -> {
+                workshop.stages().onHeldRecords(unchanged.heldRecords());
+                link.heardFrom(unchanged.controller());
+            }
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
@@ -336,6 +344,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
+        workshop.stages().onHeldRecords(assignment.heldRecords());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
