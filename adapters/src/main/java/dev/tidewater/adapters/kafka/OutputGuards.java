@@ -125,29 +125,29 @@ final class OutputGuards {
     }
 
     void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
-        findSettings(
-                brokers.any(),
-                topic,
-                StampLimits.SETTINGS,
-                result -> then.accept(result.map(settings ->
-                        settings.isEmpty() ? Optional.empty() : StampLimits.objection(topic, settings, mostAhead))));
-    }
-
-    /** None if they cannot be read. */
-    void findSettings(Endpoint broker, String topic, List<String> names, Consumer<Result<Map<String, String>>> then) {
         describe(
-                broker,
+                brokers.any(),
                 ConfigResource.Type.TOPIC,
                 topic,
-                names,
+                StampLimits.SETTINGS,
                 result -> then.accept(result.map(found -> {
                     if (Errors.forCode(found.errorCode()) == Errors.TOPIC_AUTHORIZATION_FAILED) {
                         return Optional.of(StampLimits.unreadable(topic));
                     }
-                    Map<String, String> settings = new HashMap<>();
-                    found.configs().forEach(each -> settings.put(each.name(), each.value()));
-                    return settings;
+                    Map<String, String> settings = settingsIn(found);
+                    return settings.isEmpty() ? Optional.empty() : StampLimits.objection(topic, settings, mostAhead);
                 })));
+    }
+
+    /** None if they cannot be read. */
+    void findSettings(Endpoint broker, String topic, List<String> names, Consumer<Result<Map<String, String>>> then) {
+        describe(broker, ConfigResource.Type.TOPIC, topic, names, result -> then.accept(result.map(OutputGuards::settingsIn)));
+    }
+
+    private static Map<String, String> settingsIn(DescribeConfigsResult found) {
+        Map<String, String> settings = new HashMap<>();
+        found.configs().forEach(each -> settings.put(each.name(), each.value()));
+        return settings;
     }
 
     /** A topic whose settings cannot be read may be. */
