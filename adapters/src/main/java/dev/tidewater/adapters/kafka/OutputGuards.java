@@ -141,7 +141,12 @@ final class OutputGuards {
 
     /** None if they cannot be read. */
     void findSettings(Endpoint broker, String topic, List<String> names, Consumer<Result<Map<String, String>>> then) {
-        describe(broker, ConfigResource.Type.TOPIC, topic, names, result -> then.accept(result.map(OutputGuards::settingsIn)));
+        describe(
+                broker,
+                ConfigResource.Type.TOPIC,
+                topic,
+                names,
+                result -> then.accept(result.map(OutputGuards::settingsIn)));
     }
 
     private static Map<String, String> settingsIn(DescribeConfigsResult found) {
