@@ -114,7 +114,8 @@ final class Reports {
                 committer.lostOutputs(),
                 stored,
                 committer.unjournaledReceipts(),
-                unreachedInputs.partitions());
+                unreachedInputs.partitions(),
+                committer.repeats());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
