@@ -148,7 +148,8 @@ class SavepointsIT {
         Path second = jarOf(Shop.Second.class);
         // This one is killed as its first worker starts, so it leaves the savepoint to the next.
         try (Run _ = cluster.runCold("upgrade", "--jar", second)) {
-            await().atMost(Run.PATIENCE).until(() -> !cluster.record().blueprint().equals(before));
+            await().atMost(Run.PATIENCE)
+                    .until(() -> !cluster.record().blueprint().equals(before));
         }
 
         cluster.runCold("upgrade", "--jar", second).succeeds();

@@ -7,17 +7,16 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.log.Provenance;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.schema.JobSchema;
-import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.schema.Trust;
 import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.wire.WireFormat;
-import java.util.Base64;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -25,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import javax.tools.ToolProvider;
@@ -142,7 +142,9 @@ class ChangedCodecTest {
 
     @Test
     void aCodecWithAFieldThatDiffersInEachProcessDoesNotGrowTheControlState() throws Exception {
-        String source = SOURCE.replace("public String format()", "final String id = java.util.UUID.randomUUID().toString(); public String format()");
+        String source = SOURCE.replace(
+                "public String format()",
+                "final String id = java.util.UUID.randomUUID().toString(); public String format()");
         Code first = Code.of(declaring(compile(source)), "one jar", List.of());
         Code restarted = Code.of(declaring(compile(source)), "one jar", List.of());
 
@@ -162,7 +164,8 @@ class ChangedCodecTest {
 
         assertThat(rangeOf("second", unrecorded).use(meter).orElse("")).contains("was not recorded");
         assertThat(rangeOf("second", unrecorded, "in:undeclared").use(meter)).isEmpty();
-        assertThat(rangeOf("second", recorded, "in:undeclared").use(changed).orElse("")).contains("has changed");
+        assertThat(rangeOf("second", recorded, "in:undeclared").use(changed).orElse(""))
+                .contains("has changed");
     }
 
     private static UndeclaredStates.OfRange rangeOf(String build, List<StateNote> notes, String... sameFields) {
@@ -173,7 +176,8 @@ class ChangedCodecTest {
 
     private static StateNote withoutPrints(StateNote note) {
         WireFormat<JobSchema> format = new WireFormat<>(JobSchema.class, 1);
-        JobSchema schema = format.decode(Base64.getDecoder().decode(note.layout())).withPrints(List.of());
+        JobSchema schema =
+                format.decode(Base64.getDecoder().decode(note.layout())).withPrints(List.of());
         return new StateNote(note.state(), Base64.getEncoder().encodeToString(format.encode(schema)), note.build());
     }
 

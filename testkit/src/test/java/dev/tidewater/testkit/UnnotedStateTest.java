@@ -6,6 +6,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Partition;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import dev.tidewater.engine.KnownBug;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -123,9 +123,11 @@ class UnnotedStateTest {
         assertThat(rangeOf("second", left).use(count)).isEmpty();
         assertThat(rangeOf("second", right).use(count)).isEmpty();
 
-        Optional<String> refusal = rangeOf("second", StateNote.union(left, right)).use(count);
+        Optional<String> refusal =
+                rangeOf("second", StateNote.union(left, right)).use(count);
 
-        KnownBug.expectFailure("X20", "too much such state", () -> assertThat(refusal).isEmpty());
+        KnownBug.expectFailure(
+                "X20", "too much such state", () -> assertThat(refusal).isEmpty());
     }
 
     private List<StateNote> notesOfSome(String prefix) {
@@ -137,7 +139,8 @@ class UnnotedStateTest {
     }
 
     private UndeclaredStates.OfRange rangeOf(String build, List<StateNote> notes) {
-        return new UndeclaredStates(counting.stages().getFirst(), Code.of(counting, build, List.of()), Trust.USUAL).ofRange(notes);
+        return new UndeclaredStates(counting.stages().getFirst(), Code.of(counting, build, List.of()), Trust.USUAL)
+                .ofRange(notes);
     }
 
     private void startAsEarlierRelease() {

@@ -181,8 +181,10 @@ public final class UndeclaredStates {
             }
         }
         JobSchema reader = now.schema().withSameFields(vouchedFor);
-        boolean isExcused = isVouchedForAll() && writers.stream().allMatch(writer -> writer.prints().isEmpty());
-        return Compatibility.ofState(reader, writers).or(() -> isExcused ? Optional.empty() : CodecPrint.obstacle(reader, writers));
+        boolean isExcused = isVouchedForAll()
+                && writers.stream().allMatch(writer -> writer.prints().isEmpty());
+        return Compatibility.ofState(reader, writers)
+                .or(() -> isExcused ? Optional.empty() : CodecPrint.obstacle(reader, writers));
     }
 
     private Used describe(StateSpec spec) {

@@ -40,9 +40,11 @@ public record Provenance(
     public Provenance with(Code code) {
         return new Provenance(
                 origin,
-                isKnownButForPrints(code) ? writers : Stream.concat(writers.stream(), Stream.of(code.schema()))
-                        .distinct()
-                        .toList(),
+                isKnownButForPrints(code)
+                        ? writers
+                        : Stream.concat(writers.stream(), Stream.of(code.schema()))
+                                .distinct()
+                                .toList(),
                 Optional.of(code.build()),
                 Stream.concat(
                                 vouchers.stream(),
@@ -75,7 +77,9 @@ public record Provenance(
     /** A codec may hold a constant that differs in each process, and each worker of one build would then add a writer for good. */
     private boolean isKnownButForPrints(Code code) {
         return isLatest(code)
-                && writers.stream().anyMatch(writer -> !writer.prints().isEmpty() && writer.withPrints(code.schema().prints()).equals(code.schema()));
+                && writers.stream()
+                        .anyMatch(writer -> !writer.prints().isEmpty()
+                                && writer.withPrints(code.schema().prints()).equals(code.schema()));
     }
 
     private List<String> vouchedFor(Code code) {
