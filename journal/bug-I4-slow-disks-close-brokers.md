@@ -44,5 +44,5 @@ Without a secret, a stranger can cause that delay too, once for each election. W
 A broker that is down but not yet fenced gives no pledge. The others then wait for the quorum, as E4 means them to, since they cannot tell it from a successor.
 
 ## Test
-`DeposedLeaderIT.brokersThatNobodyHasDeposedServeHoweverSlowlyTheQuorumCommits` has every commit linger for 1.5 s. It replaces the expected failure in `LeaseTest`, which asked of the lease alone what the lease cannot safely give.
-`PledgesTest` has the rules. E4's own test now cuts a broker from the quorum while its questions still get through, and passes.
+`DeposedLeaderIT.brokersThatNobodyHasDeposedServeHoweverSlowlyTheQuorumCommits` has every commit linger for 1.5 s, and without pledges its broker never serves. It replaces the expected failure in `LeaseTest`, which asked of the lease alone what the lease cannot safely give.
+`PledgesTest` has the rules. E4's own test now cuts a broker from the quorum while its questions still get through, and passes. So did the trap `old-voter`, seed 9304.

@@ -26,3 +26,6 @@ A checkpoint of an earlier build has no fingerprint until its range reads on. An
 ## Test
 `RechecksTest` has a running range, a new owner, a restart that loses nothing, and a check that gets no answer. `LoneCopyIT.aLostTailIsSeenOnKafka39` shows on a real 3.9 broker that the visit changes and the check finds the loss.
 It used to ask `readOn` alone, and was allowed to fail. `EmptiedVoter39IT` has the refusal and the way out.
+
+A real job was run on a lone 3.9 broker too. A clean restart blocked nothing. Then its worker was paused while the broker was killed, cut back from 6 records to 2, and given 8 new ones under the same epoch.
+The partition blocked, none of the new records was counted, and `status` named `reset-input`.
