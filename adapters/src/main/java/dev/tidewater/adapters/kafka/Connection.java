@@ -46,7 +46,7 @@ final class Connection {
     private final Node node;
     private final Deque<Call> queue = new ArrayDeque<>();
     private final Visits visits;
-    private @Nullable KafkaChannel readOn;
+    private @Nullable KafkaChannel usedOn;
     private @Nullable Call inFlight;
     private boolean dialling;
     private boolean connected;
@@ -156,7 +156,9 @@ final class Connection {
                 return;
             }
             inFlight = call;
-            if (call.request().apiKey() == ApiKeys.FETCH || call.request().apiKey() == ApiKeys.LIST_OFFSETS) {
+            if (call.request().apiKey() == ApiKeys.FETCH
+                    || call.request().apiKey() == ApiKeys.LIST_OFFSETS
+                    || call.request().apiKey() == ApiKeys.PRODUCE) {
                 noteSocket();
             }
             activeMillis = timers.nowMillis();
@@ -172,8 +174,8 @@ final class Connection {
     @SuppressWarnings("ReferenceEquality")
     private void noteSocket() {
         KafkaChannel channel = selector.channel(node.idString());
-        if (channel != readOn) {
-            readOn = channel;
+        if (channel != usedOn) {
+            usedOn = channel;
             visits.onNewSocket(broker);
         }
     }

@@ -251,6 +251,14 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
+        Consumer<Result<Optional<Receipt.Batch>>> answer = routes.watching(io.onLoop(then));
+        Consumer<Leader> find = leader ->
+                ReceiptCheck.findBatch(connections, leader, receipt.end().offset(), answer);
+        io.submit(() -> routes.find(receipt.partition(), Answers.onOk(answer, find)));
+    }
+
+    @Override
     public long unseenRestarts() {
         return connections.visits().unseenRestarts();
     }

@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -44,6 +45,37 @@ final class ReceiptCheck {
                         then,
                         _ -> EpochEnds.find(
                                 connections, leader, receipt.end().leaderEpoch(), Answers.onOk(then, this::judge))));
+    }
+
+    static void findBatch(
+            Connections connections, Leader leader, long end, Consumer<Result<Optional<Receipt.Batch>>> then) {
+        Fetch fetch = new Fetch();
+        fetch.add(leader, Math.max(0, end - 1), FETCH_BYTES);
+        fetch.send(
+                connections,
+                leader.broker(),
+                Lane.READ,
+                IsolationLevel.READ_UNCOMMITTED,
+                0,
+                Answers.onOk(then, response -> then.accept(batchEndingAt(end, leader, Fetch.share(leader, response)))));
+    }
+
+    private static Result<Optional<Receipt.Batch>> batchEndingAt(long end, Leader leader, PartitionData share) {
+        Errors error = Errors.forCode(share.errorCode());
+        if (error == Errors.OFFSET_OUT_OF_RANGE || end == 0) {
+            return Result.ok(Optional.empty());
+        }
+        if (error != Errors.NONE || !FetchedRecords.hasWholeBatch(share)) {
+            return Answers.unavailable(leader.partition() + " gave no batch");
+        }
+        try {
+            RecordBatch batch =
+                    FetchResponse.recordsOrFail(share).batches().iterator().next();
+            return Result.ok(Optional.of(new Receipt.Batch(batch.producerId(), batch.lastSequence()))
+                    .filter(_ -> batch.nextOffset() == end));
+        } catch (KafkaException _) {
+            return Result.ok(Optional.empty());
+        }
     }
 
     private void judge(long epochEnd) {

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Numbers the spells in which an old broker cannot have restarted, because no new socket has been used to read from it.
+ * Numbers the spells in which an old broker cannot have restarted, because no new socket has been used for its logs.
  * Kafka 3.9 can come back from a crash with a shorter log and the same leader epoch.
  */
 final class Visits {

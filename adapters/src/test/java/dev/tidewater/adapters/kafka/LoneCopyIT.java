@@ -78,6 +78,9 @@ class LoneCopyIT {
             assertThat(read.nextOffset()).isEqualTo(5);
             assertThat(readOn(kafka, partition, 0, 1 << 20).seal()).isEqualTo(read.seal());
             assertThat(recheck(kafka, partition, read)).isInstanceOf(Result.Ok.class);
+            Receipt bare = new Receipt(partition, lostReceipt.end(), Optional.empty());
+            assertThat(LoneCopyIT.<Optional<Receipt.Batch>>answerTo(kafka, then -> kafka.log.findBatchOf(bare, then)))
+                    .isEqualTo(Result.ok(lostReceipt.batch()));
             long restarts = kafka.log.unseenRestarts();
 
             crash(kafka, segment, keptBytes);

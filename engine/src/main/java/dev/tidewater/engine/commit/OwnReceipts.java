@@ -25,6 +25,7 @@ public final class OwnReceipts implements ReceiptWatch.Holder {
     void add(Receipt receipt) {
         // The log may have gone back under a leader that this process has not heard of yet.
         held.findCover(receipt).filter(_ -> receipt.batch().isPresent()).ifPresent(watch::check);
+        watch.noteDoubts();
         held.add(receipt);
         unjournaled.add(receipt);
     }

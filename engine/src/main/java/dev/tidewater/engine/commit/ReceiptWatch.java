@@ -6,11 +6,13 @@ import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Holds partitions to their receipts. It asks for their ends now and then, which is cheap, and looks closer only at one that
@@ -35,8 +37,12 @@ public final class ReceiptWatch {
     private final Set<Receipt> checking = new HashSet<>();
 
     /** Those that were held when a broker may last have restarted unseen, and have not been found since. */
-    private final Set<Receipt> doubted = new HashSet<>();
+    private final Set<Receipt> doubted = new LinkedHashSet<>();
 
+    /** Those with no batch for which one is being looked for, or is not there. */
+    private final Set<Receipt> asked = new HashSet<>();
+
+    private Set<Receipt> surveyed = new LinkedHashSet<>();
     private long unseenRestarts;
 
     public ReceiptWatch(Ports ports, Holder holder) {
@@ -56,7 +62,7 @@ public final class ReceiptWatch {
     private void surveyLater(Duration interval, long round) {
         ports.loop().schedule(interval, () -> {
             List<Receipt> held = holder.receipts();
-            noteDoubts(held);
+            watchBatches(held);
             held.stream()
                     .collect(Collectors.groupingBy(it -> it.partition().topic(), TreeMap::new, Collectors.toList()))
                     .forEach((topic, receipts) -> survey(topic, receipts, round));
@@ -64,15 +70,51 @@ public final class ReceiptWatch {
         });
     }
 
-    private void noteDoubts(List<Receipt> held) {
+    /** A receipt from after a restart says nothing of those before it, so they stay in doubt even if it has replaced them. */
+    void noteDoubts() {
         long restarts = ports.log().unseenRestarts();
         if (restarts != unseenRestarts) {
             unseenRestarts = restarts;
-            held.stream().filter(receipt -> receipt.batch().isPresent()).forEach(doubted::add);
+            Stream.concat(surveyed.stream(), holder.receipts().stream())
+                    .filter(receipt -> receipt.batch().isPresent())
+                    .forEach(doubted::add);
         }
-        if (!doubted.isEmpty()) {
-            doubted.retainAll(new HashSet<>(held));
+    }
+
+    /** Where no epoch need show a loss, only a batch can. */
+    private void watchBatches(List<Receipt> held) {
+        noteDoubts();
+        if (unseenRestarts == 0) {
+            return;
         }
+        surveyed = new LinkedHashSet<>(held);
+        asked.retainAll(surveyed);
+        long restarts = unseenRestarts;
+        for (Receipt receipt : List.copyOf(doubted)) {
+            check(receipt, () -> {
+                if (restarts == unseenRestarts) {
+                    doubted.remove(receipt);
+                }
+            });
+        }
+        held.stream()
+                .filter(receipt -> receipt.batch().isEmpty())
+                .filter(asked::add)
+                .forEach(this::nameBatch);
+    }
+
+    /** The check comes second, so that a batch from after a loss that an epoch shows is never taken for the receipt's. */
+    private void nameBatch(Receipt receipt) {
+        ports.log().findBatchOf(receipt, found -> {
+            if (found instanceof Result.Ok<Optional<Receipt.Batch>>(Optional<Receipt.Batch> batch) && batch.isEmpty()) {
+                return;
+            }
+            asked.remove(receipt);
+            if (found instanceof Result.Ok<Optional<Receipt.Batch>>(Optional<Receipt.Batch> batch)) {
+                Receipt named = new Receipt(receipt.partition(), receipt.end(), batch);
+                check(receipt, () -> holder.onSuperseded(receipt, Optional.of(named)));
+            }
+        });
     }
 
     private void survey(String topic, List<Receipt> receipts, long round) {
@@ -104,13 +146,6 @@ public final class ReceiptWatch {
                     receipt,
                     () -> holder.onSuperseded(
                             receipt, Optional.of(new Receipt(receipt.partition(), renewed, Optional.empty()))));
-        } else if (doubted.contains(receipt)) {
-            long restarts = unseenRestarts;
-            check(receipt, () -> {
-                if (restarts == unseenRestarts) {
-                    doubted.remove(receipt);
-                }
-            });
         }
     }
 
@@ -122,10 +157,14 @@ public final class ReceiptWatch {
             checking.remove(receipt);
             if (result instanceof Result.Ok<Boolean>(Boolean lost)) {
                 if (lost) {
+                    doubted.remove(receipt);
+                    surveyed.remove(receipt);
                     holder.onLost(receipt);
                 } else {
                     onKept.run();
                 }
+            } else if (result instanceof Result.Failed<Boolean> failed && failed.fault() != Result.Fault.UNAVAILABLE) {
+                doubted.remove(receipt);
             }
         });
     }

@@ -289,6 +289,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
+            outer.log().findBatchOf(receipt, whileAlive(then));
+        }
+
+        @Override
         public long unseenRestarts() {
             return outer.log().unseenRestarts();
         }

@@ -234,6 +234,11 @@ public interface Log {
         then.accept(Result.ok(false));
     }
 
+    /** The batch that ends at a receipt's offset now, unless the log has none there. */
+    default void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
     /** Changes whenever a broker may have restarted and kept its leader epochs. It stays 0 with brokers that never do that. */
     default long unseenRestarts() {
         return 0;

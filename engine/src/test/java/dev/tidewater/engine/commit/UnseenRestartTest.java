@@ -48,6 +48,35 @@ class UnseenRestartTest implements ReceiptWatch.Holder {
         assertThat(lost).containsExactly(RECEIPT);
     }
 
+    @Test
+    void aReceiptThatALaterOneReplacesAfterARestartIsStillChecked() {
+        OwnReceipts own = new OwnReceipts(new Ports(loop, new OldBroker(), null, null, null, null, new Random(1)));
+        own.watch(Duration.ofSeconds(1));
+        own.add(RECEIPT);
+
+        restarts++;
+        cutBack = true;
+        own.add(new Receipt(RECEIPT.partition(), new Position(TOPIC, 8, 0), Optional.of(new Receipt.Batch(7, 5))));
+        run();
+
+        assertThat(own.lost()).containsExactly(RECEIPT);
+    }
+
+    @Test
+    void aReceiptWithNoBatchGetsOneAndThenShowsALoss() {
+        OwnReceipts own = new OwnReceipts(new Ports(loop, new OldBroker(), null, null, null, null, new Random(1)));
+        own.watch(Duration.ofSeconds(1));
+        restarts++;
+        own.add(new Receipt(RECEIPT.partition(), RECEIPT.end(), Optional.empty()));
+        run();
+
+        restarts++;
+        cutBack = true;
+        run();
+
+        assertThat(own.lost()).containsExactly(RECEIPT);
+    }
+
     private void run() {
         loop.runFor(Duration.ofSeconds(10).toNanos());
     }
@@ -85,7 +114,12 @@ class UnseenRestartTest implements ReceiptWatch.Holder {
         @Override
         public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
             checks++;
-            then.accept(Result.ok(cutBack));
+            then.accept(Result.ok(cutBack && receipt.equals(RECEIPT)));
+        }
+
+        @Override
+        public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
+            then.accept(Result.ok(RECEIPT.batch()));
         }
     }
 }
