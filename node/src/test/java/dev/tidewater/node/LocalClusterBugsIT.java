@@ -12,7 +12,6 @@ import dev.tidewater.adapters.tls.Authority;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
 import dev.tidewater.adapters.tls.Pem;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
@@ -172,36 +171,40 @@ class LocalClusterBugsIT {
     void aDeadLetterKeepsItsRecordsHeaders() throws Exception {
         ProducerRecord<String, String> bad = new ProducerRecord<>("lines", "key", "bad");
         bad.headers().add("trace-id", "abc".getBytes(UTF_8));
+        bad.headers().add("binary", new byte[] {(byte) 0xff, 0, (byte) 0x80}).add("nothing", null);
         send(List.of(bad));
-        List<String> headers = Stream.of(
-                        read("rejects", "key", 1).getFirst().headers().toArray())
-                .map(Header::key)
-                .toList();
+        var letter = read("rejects", "key", 1).getFirst();
+        List<String> headers =
+                Stream.of(letter.headers().toArray()).map(Header::key).toList();
         assertThat(headers).contains("offset");
 
-        KnownBug.expectFailure(
-                "K22", "could not find", () -> assertThat(headers).contains("trace-id"));
+        assertThat(headers).contains("trace-id");
+        assertThat(letter.headers().lastHeader("binary").value()).containsExactly(0xff, 0, 0x80);
+        assertThat(letter.headers().lastHeader("nothing").value()).isNull();
+        assertThat(letter.value()).isEqualTo("bad");
     }
 
     @Test
     @Order(1)
     void upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka() throws Exception {
         try (TestCluster guest = new TestCluster(directory.resolve("guest"))) {
-            guest.upCold(
-                            "--jar=" + jar,
-                            "--name=guest",
-                            "--param=input=lnies",
-                            "--bootstrap=" + bootstrap,
-                            "--kafka-config=" + cluster.directory().resolve("kafka.properties"),
-                            "--workers=1",
-                            "--spares=0",
-                            "--partitions=" + PARTITIONS,
-                            "--worker-heap=256m")
-                    .exitCode();
+            Run up = Run.tidewater(
+                    "up",
+                    "--dir=" + guest.directory(),
+                    "--jar=" + jar,
+                    "--name=guest",
+                    "--param=input=lnies",
+                    "--bootstrap=" + bootstrap,
+                    "--kafka-config=" + cluster.directory().resolve("kafka.properties"),
+                    "--workers=1",
+                    "--spares=0",
+                    "--partitions=" + PARTITIONS,
+                    "--worker-heap=256m");
+            assertThat(up.failsInOneLine()).contains("lnies", "--create-input");
         }
         Set<String> topics = topicsSeenBy(member);
 
-        KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("lnies"));
+        assertThat(topics).doesNotContain("lnies");
     }
 
     @Test
@@ -287,7 +290,11 @@ class LocalClusterBugsIT {
         assertThat(upgrade.output()).contains("stage");
         Set<String> topics = topicsSeenBy(member);
 
-        KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("more-lines"));
+        assertThat(topics).doesNotContain("more-lines");
+
+        inShell("LC_ALL=C.UTF-8 \"$@\"", "upgrade", "--param=rejects=other-rejects")
+                .succeeds();
+        assertThat(topicsSeenBy(member)).contains("other-rejects");
     }
 
     @Test

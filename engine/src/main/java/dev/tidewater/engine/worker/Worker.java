@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.schema.AbandonedTimers;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -43,6 +44,7 @@ public final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
     private final DiskWatch diskWatch;
+    private final UnreachedInputs unreachedInputs;
     private final Ports ports;
     private final Settings settings;
     private final Topics topics;
@@ -71,11 +73,12 @@ public final class Worker {
             List<Address> controllers,
             Runnable onDismissed) {
         this.diskWatch = new DiskWatch(ports, settings);
+        this.unreachedInputs = new UnreachedInputs(ports, settings);
         this.ports = ports.withDisk(diskWatch);
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
-        this.code = Code.of(job, "", List.of());
+        this.code = new Code("", JobSchema.of(job, List.of()), job.outputTopics());
         this.info = info;
         this.controllers = List.copyOf(controllers);
         this.onDismissed = onDismissed;
@@ -269,6 +272,7 @@ public final class Worker {
                         assignment,
                         Worker.this::stance,
                         diskWatch::fault,
+                        unreachedInputs,
                         () -> onGranted.run(),
                         ending -> {
                             life.end();

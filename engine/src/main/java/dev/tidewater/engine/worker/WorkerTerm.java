@@ -25,6 +25,7 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.Trust;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.CallTrace;
@@ -110,6 +111,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
@@ -140,7 +142,8 @@ final class WorkerTerm implements Exchange.Handler {
                 this::wake);
         JobClock clock = new JobClock(
                 ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0, ports.log()::roughnessMillis);
-        Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
+        Stages stages = new Stages(
+                job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,
@@ -152,7 +155,8 @@ final class WorkerTerm implements Exchange.Handler {
                                 ports.loop(),
                                 settings.failureTimeout(),
                                 committer::unfencedNanos,
-                                committer::checkFence)),
+                                committer::checkFence,
+                                committer::restateSoon)),
                 pulse,
                 inputs,
                 draft,
@@ -177,7 +181,8 @@ final class WorkerTerm implements Exchange.Handler {
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault);
+        this.reports = new Reports(
+                workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault, unreachedInputs);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -194,6 +199,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
@@ -209,6 +215,7 @@ final class WorkerTerm implements Exchange.Handler {
                 first,
                 stance,
                 diskFault,
+                unreachedInputs,
                 onGranted,
                 onEnded);
         exchange.handleWith(term);
@@ -246,7 +253,10 @@ final class WorkerTerm implements Exchange.Handler {
                 }
                 ranges.values().forEach(range -> range.beginIfReady(handovers));
             }
-            case Message.Unchanged(Address controller) -> link.heardFrom(controller);
+            case Message.Unchanged unchanged -> {
+                workshop.stages().onHeldRecords(unchanged.heldRecords());
+                link.heardFrom(unchanged.controller());
+            }
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
@@ -330,6 +340,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
+        workshop.stages().onHeldRecords(assignment.heldRecords());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());

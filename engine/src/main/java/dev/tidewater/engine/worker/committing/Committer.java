@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 
 /** Commits all of a term's ranges with one append, one commit at a time, and publishes each commit's outputs after it. */
 public final class Committer {
+    /** An idle term commits every two. A journal takes longer than this to lose its leader, get one that lacks its tail, and take a fence. */
+    private static final int TIMEOUTS_OF_LONG_SILENCE = 3;
+
     /** Processing waits when this many full commits' worth of outputs are unpublished. */
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
@@ -115,6 +118,11 @@ public final class Committer {
                 admission.startOffset(),
                 new JournalRecord.Fence(admission.term())::equals,
                 onFenced);
+        journal.findLastAfter(
+                settings.failureTimeout().multipliedBy(TIMEOUTS_OF_LONG_SILENCE),
+                record -> record instanceof Commit commit
+                        && commit.term().equals(admission.term())
+                        && commit.number() == counted);
         this.outputs = OutputWatch.start(
                 facilities.ports(),
                 draft.writtenTopics(),
@@ -370,7 +378,9 @@ public final class Committer {
                 released.add(range);
             }
         }
-        Optional<Restatement> restated = restateIfDue(now);
+        NoteRoom notes = new NoteRoom();
+        Optional<Restatement> restated = restateIfDue(now, notes);
+        sections.replaceAll(notes::fit);
         List<JournalRecord.OutputBatch> batches = draft.seal();
         Commit commit = new Commit(
                 facilities.admission().term(),
@@ -477,14 +487,16 @@ public final class Committer {
         return bytes;
     }
 
-    private Optional<Restatement> restateIfDue(long now) {
+    private Optional<Restatement> restateIfDue(long now, NoteRoom notes) {
         if (!mustRestate && now - restatedNanos < settings.failureTimeout().toNanos() / 2) {
             return Optional.empty();
         }
         mustRestate = false;
         restatedNanos = now;
-        List<Checkpoint> checkpoints =
-                ranges.stream().flatMap(range -> range.restate().stream()).toList();
+        List<Checkpoint> checkpoints = ranges.stream()
+                .flatMap(range -> range.restate().stream())
+                .map(notes::fit)
+                .toList();
         Restatement next = new Restatement(checkpoints, facilities.shelf().settledBelow());
         // A failover needs these runs until a later restatement counts. If the store loses one, this disk has the last
         // copy.
