@@ -24,7 +24,7 @@ lib=$(dirname "$TIDEWATER")/lib
 # Only other people's libraries: Kafka's client, Jackson and an S3 server.
 libraries=$(grep -v '^tidewater-' "$lib/verify.classpath" | sed "s:^:$lib/:" | paste -sd:)
 
-"$TIDEWATER" new "$work/project" >/dev/null
+"${EARLIER:-$TIDEWATER}" new "$work/project" >/dev/null
 api=$(ls "$work"/project/maven/dev/tidewater/tidewater-api/*/*.jar)
 # package NAME CLASS SOURCE...
 package() {

@@ -19,6 +19,8 @@ import org.apache.kafka.common.config.ConfigResource;
 /** Runs the almanac job under load through one trial after another. {@link TrialJudge} judges them all by the same rules. */
 final class Trials {
     private static final List<String> ALL = List.of("storm", "outage", "cut-broker", "clocks", "large-reads", "backlog", "blocked-output", "poison", "lost-input", "upgrade", "stop");
+    /** Longer than the ten seconds for which a publisher trusts what it knows. */
+    private static final int SUSPENDED_SECONDS = 15;
 
     private final Run run;
     private final Cluster cluster;
@@ -69,6 +71,7 @@ final class Trials {
             case "cut-broker" -> cutBroker();
             case "clocks" -> clocks();
             case "wrong-clock-at-start" -> wrongClockAtStart();
+            case "suspension" -> suspension();
             case "large-reads" -> largeReads();
             case "backlog" -> backlog();
             case "blocked-output" -> blockedOutput();
@@ -171,6 +174,30 @@ final class Trials {
             node.shiftClock(0);
             note("healed", "clock " + node);
             sleep(5000);
+        }
+    }
+
+    /**
+     * An old owner and the leader are suspended in mid-move: they are frozen, their kernels answer nothing, and their monotonic clocks miss the wait.
+     * The second time their times of day miss it too, as in a virtual machine, and are set some seconds after they wake.
+     */
+    private void suspension() {
+        for (boolean bothClocks : List.of(false, true)) {
+            Set<Node> victims = new LinkedHashSet<>(List.of(faults.move()[0], faults.leader()));
+            note("fault", "suspend " + victims + (bothClocks ? " with both clocks" : "") + " (trial)");
+            List<Runnable> heals = victims.stream().map(node -> cluster.cut(node, cluster.all, Cluster.Cut.BOTH)).toList();
+            victims.forEach(node -> node.signal("STOP"));
+            sleep(SUSPENDED_SECONDS * 1000 + 200);
+            for (Node node : victims) {
+                node.holdBackMonotonicClock(SUSPENDED_SECONDS);
+                node.shiftClock(bothClocks ? -SUSPENDED_SECONDS : 0);
+            }
+            heals.forEach(Runnable::run);
+            victims.forEach(node -> node.signal("CONT"));
+            sleep(6000);
+            victims.forEach(node -> node.shiftClock(0));
+            note("healed", "suspend " + victims);
+            run.calm("after a suspension");
         }
     }
 

@@ -6,4 +6,7 @@ public interface Witness {
 
     /** A range is held because the job's own code threw this. */
     default void sawJobThrow(Throwable error) {}
+
+    /** A call of this key could not take effect. It will be run afresh, and ask its services again. */
+    default void sawCallBeginAgain(byte[] key) {}
 }

@@ -45,7 +45,9 @@ record Blocks(Operator operator) {
                 && operator.drill(Operation.RECREATED_INPUT, this::recreatedInput)
                 && operator.drill(Operation.OVERTRIMMED_INPUT, this::overtrimmedInput)
                 && operator.drill(Operation.POISON_RECORD, this::poisonRecord)
-                && operator.drill(Operation.FORGOTTEN_OUTPUT, this::forgottenOutput);
+                && operator.drill(Operation.FORGOTTEN_OUTPUT, this::forgottenOutput)
+                && operator.drill(Operation.COMPACTED_AND_FORGOTTEN, this::compactedAndForgotten)
+                && operator.drill(Operation.UNCLEAN_ELECTION, new UncleanElection(operator, this)::run);
     }
 
     /** The new topics grow past the job's offsets while it is down, so that the offsets alone show nothing. */
@@ -149,6 +151,19 @@ record Blocks(Operator operator) {
 
     /** The job dies under load, its outputs are purged, and no copy of them is left that remembers a producer. */
     private boolean forgottenOutput() throws IOException {
+        return loseEveryTrace(() -> {
+            Map<TopicPartition, Long> ends =
+                    operator.readToTheEnd(operator.workload().outputs());
+            operator.kafka().deleteBelow(ends);
+            operator.operations().replaceEveryCopy(ends.keySet());
+        });
+    }
+
+    private boolean compactedAndForgotten() throws IOException {
+        return loseEveryTrace(operator.operations().outputLosses()::forgetAndCompact);
+    }
+
+    private boolean loseEveryTrace(Runnable loss) throws IOException {
         Workload workload = operator.workload();
         OutputLosses losses = operator.operations().outputLosses();
         workload.flush();
@@ -160,9 +175,7 @@ record Blocks(Operator operator) {
         Routine.sleep(A_WHILE.toMillis());
         workload.follower()
                 .divert(new Repeats(losses.tailsOfOutputs(), operator.setting().recorder()));
-        Map<TopicPartition, Long> ends = operator.readToTheEnd(workload.outputs());
-        operator.kafka().deleteBelow(ends);
-        operator.operations().replaceEveryCopy(ends.keySet());
+        loss.run();
         operator.cluster().startJob();
         boolean freed = operator.awaitUnhealthy("an output that cannot be known", "resume-output")
                 && resumeOutputs()
@@ -227,9 +240,13 @@ record Blocks(Operator operator) {
             return false;
         }
         return operator.await("every output is resumed", () -> {
-            toResend().forEach(this::resend);
+            resendAsAdvised();
             return operator.setting().api().status().map(Status::unrest).orElse(Optional.of("no node gives a status"));
         });
+    }
+
+    void resendAsAdvised() {
+        toResend().forEach(this::resend);
     }
 
     private List<List<String>> toResend() {

@@ -9,7 +9,9 @@ import dev.tidewater.verify.chaos.clients.Administrator;
 import dev.tidewater.verify.chaos.clients.Credentials;
 import dev.tidewater.verify.chaos.clients.JobApi;
 import dev.tidewater.verify.chaos.clients.Kafka;
+import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.cluster.Cluster;
+import dev.tidewater.verify.chaos.cluster.Operation;
 import dev.tidewater.verify.chaos.cluster.Sandbox;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.RecordFiles;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +69,9 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         Path directory = newDirectory();
         System.out.printf("Seed %d, for %d s, in %s%n", options.seed, options.duration.toSeconds(), directory);
-        try (Recorder recorder = new Recorder(directory.resolve("record"))) {
+        try (Recorder recorder = new Recorder(directory.resolve("record"));
+                var _ = Routine.every(
+                        1000, "load", () -> Processors.sample(recorder.nanos()).ifPresent(recorder::add))) {
             record(directory, recorder);
         }
         return conclude(directory, options.keep);
@@ -82,8 +87,9 @@ public final class ChaosCommand implements Callable<Integer> {
                 options.bootstrap == null || !operations,
                 "operations are for the run's own cluster, and not for --bootstrap");
         require(
-                !options.disasters || !operations,
-                "--disasters does not go with operations: an emptied broker forgets who wrote to a purged output");
+                !options.disasters || Collections.disjoint(options.someOperations, Operation.lossesInStorms()),
+                "--disasters does not go with " + Operation.lossesInStorms()
+                        + ": an emptied broker forgets who wrote the records that are gone");
         require(List.of("3.9", "4.4").contains(options.kafka), "--kafka must be 3.9 or 4.4");
         require(
                 !options.disasters || options.kafka.equals("4.4"),

@@ -9,6 +9,7 @@ import dev.tidewater.verify.chaos.cluster.Operation;
 import dev.tidewater.verify.chaos.cluster.Repair;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -21,6 +22,8 @@ record Drills(Operator operator) {
     private static final Duration TO_JOIN = Duration.ofSeconds(20);
     private static final Duration UNDER_A_QUOTA = Duration.ofSeconds(20);
 
+    private static final int BURDENS = 3;
+
     /** How many records, at least, must go all the way through the job while a follower is slow. */
     private static final int LEAST_SLOW_RECORDS = 200;
 
@@ -31,7 +34,50 @@ record Drills(Operator operator) {
                 && operator.drill(Operation.QUOTA, this::quota)
                 && operator.drill(Operation.WRONG_STORE, this::wrongStore)
                 && operator.drill(Operation.FROZEN_STORE, this::frozenStore)
-                && operator.drill(Operation.LOST_OBJECTS, this::lostObjects);
+                && operator.drill(Operation.LOST_OBJECTS, this::lostObjects)
+                && operator.drill(Operation.DEPOSED_AT_A_CUT, this::deposedAtACut)
+                && operator.drill(Operation.DEPOSED_JOURNAL, this::deposedJournal)
+                && operator.drill(Operation.QUOTA_IN_A_FAILOVER, this::quotaInAFailover);
+    }
+
+    /** A savepoint can miss only what was written to the new leaders, and what a later stage has yet to read. */
+    private boolean deposedAtACut() throws IOException {
+        operator.operations().during(Operation.DEPOSED_AT_A_CUT, () -> {
+            requireResults("a deposed broker");
+            for (int i = 0; i < BURDENS; i++) {
+                operator.workload().burdenALaterStage();
+                operator.operations().askForSavepoints(Duration.ofSeconds(4));
+            }
+        });
+        return true;
+    }
+
+    private boolean deposedJournal() throws IOException {
+        operator.operations().during(Operation.DEPOSED_JOURNAL, () -> requireResults("a deposed broker"));
+        return true;
+    }
+
+    private boolean quotaInAFailover() throws IOException {
+        int before = operator.cluster().fences().size();
+        operator.operations().during(Operation.QUOTA_IN_A_FAILOVER, () -> {
+            operator.awaitUnhealthy("the quota", "throttled", "producer_byte_rate");
+            Routine.sleep(TO_SLOW_DOWN.toMillis());
+            operator.cluster()
+                    .restartWorker(operator.setting()
+                            .api()
+                            .latest()
+                            .orElseThrow()
+                            .workers()
+                            .getFirst()
+                            .id());
+            Routine.sleep(UNDER_A_QUOTA.toMillis());
+        });
+        if (!operator.recovery().test("once the quota is lifted")) {
+            return false;
+        }
+        List<String> fences = operator.cluster().fences().stream().skip(before).toList();
+        operator.require("under a quota only the worker that was killed is fenced", fences.size() == 1, fences);
+        return true;
     }
 
     /** A storm seldom lets a savepoint be cut, and this is aimed at them. */
@@ -41,27 +87,27 @@ record Drills(Operator operator) {
     }
 
     private boolean slowFollower() throws IOException {
-        operator.operations().during(Operation.SLOW_FOLLOWER, this::requireResults);
+        operator.operations().during(Operation.SLOW_FOLLOWER, () -> requireResults("a slow follower"));
         if (operator.operations().areBatchesSmall()) {
             if (!operator.recovery().test("before the worst slow follower")) {
                 return false;
             }
-            operator.operations().behindTheWorstFollower(this::requireResults);
+            operator.operations().behindTheWorstFollower(() -> requireResults("a slow follower"));
         }
         return true;
     }
 
-    private void requireResults() {
+    private void requireResults(String trouble) {
         Routine.sleep(TO_SLOW_DOWN.toMillis());
         long before = inputRead();
         operator.await(
-                "input comes in spite of a slow follower",
+                "input comes in spite of " + trouble,
                 () -> inputRead() - before >= LEAST_SLOW_RECORDS
                         ? Optional.empty()
                         : Optional.of(
                                 "under " + LEAST_SLOW_RECORDS + " records have, so the drill would prove too little"));
         operator.await(
-                "results come in spite of a slow follower", operator.workload().backlog());
+                "results come in spite of " + trouble, operator.workload().backlog());
     }
 
     private boolean quota() throws IOException {

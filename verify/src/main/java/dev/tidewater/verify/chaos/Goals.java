@@ -32,6 +32,7 @@ record Goals(Duration patience, Recorder recorder) {
     void record(Entry.Goal.Kind kind, String name, long startNanos, Optional<String> found) {
         long millis = TimeUnit.NANOSECONDS.toMillis(recorder.nanos() - startNanos);
         recorder.add(new Entry.Goal(kind, name, millis, found.orElse(null)));
+        found.ifPresent(_ -> recorder.add(new Entry.Missed(startNanos, recorder.nanos(), name)));
         recorder.note(
                 found.map(why -> "gave up waiting until " + name + ": " + why).orElse(name));
     }

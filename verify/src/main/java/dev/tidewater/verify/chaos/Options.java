@@ -46,7 +46,8 @@ final class Options {
             names = "--operation",
             split = ",",
             paramLabel = "NAME",
-            description = "Adds only some of those: ${COMPLETION-CANDIDATES}.")
+            description =
+                    "Adds some operations. Those after doubled-partitions come only by name: ${COMPLETION-CANDIDATES}.")
     List<Operation> someOperations = List.of();
 
     @Option(
@@ -134,12 +135,23 @@ final class Options {
     /** Those that were asked for and can be made here. */
     Set<Operation> operations() {
         Set<Operation> chosen = EnumSet.noneOf(Operation.class);
-        chosen.addAll(allOperations ? EnumSet.allOf(Operation.class) : someOperations);
+        chosen.addAll(someOperations);
+        if (allOperations) {
+            chosen.addAll(Operation.usual());
+        }
+        if (disasters) {
+            chosen.removeAll(Operation.lossesInStorms());
+        }
         if (!isShop()) {
             chosen.remove(Operation.POISON_RECORD);
         }
         if (!Sandbox.isInside()) {
-            chosen.removeAll(Set.of(Operation.DEPOSED_BROKER, Operation.SLOW_FOLLOWER));
+            chosen.removeAll(Set.of(
+                    Operation.DEPOSED_BROKER,
+                    Operation.SLOW_FOLLOWER,
+                    Operation.DEPOSED_AT_A_CUT,
+                    Operation.DEPOSED_JOURNAL,
+                    Operation.UNCLEAN_ELECTION));
         }
         return chosen;
     }

@@ -183,7 +183,7 @@ final class CallWindow {
     /** Says that the head cannot take effect. It will be run afresh, and ask its services again. */
     void onBlocked() {
         if (head != null) {
-            runner.reset(head);
+            beginAgain(head);
             head = null;
         }
         // An outage fails many calls at once, and each would otherwise block the range again when its turn came.
@@ -254,10 +254,15 @@ final class CallWindow {
         runner.advance(pending, hot);
         if (pending.predatesBlock && pending.hasFailed()) {
             workshop.facilities().ports().witness().saw(Rare.FAILED_CALL_RETRIED_EARLY);
-            runner.reset(pending);
+            beginAgain(pending);
             advance(pending, hot);
         }
         prefetchIfMissed(pending);
+    }
+
+    private void beginAgain(PendingCall pending) {
+        workshop.facilities().ports().witness().sawCallBeginAgain(pending.key.cached.bytes());
+        runner.reset(pending);
     }
 
     private void prefetchIfMissed(PendingCall pending) {

@@ -116,6 +116,7 @@ public final class Verdict {
         goals.stream()
                 .filter(goal -> goal.obstacle() == null)
                 .forEach(goal -> summary.add("%5.1f s until %s".formatted(goal.waitedMillis() / 1e3, goal.name())));
+        summary.addAll(new LoadSummary(files.read(Entry.Load.class), files.read(Entry.Missed.class)).lines());
         summary.add("Level in each third of the run" + (check.showsTrend() ? ":" : " (too short to judge a trend):"));
         for (Resource resource : Resource.values()) {
             List<Long> levels = check.levels(resource);

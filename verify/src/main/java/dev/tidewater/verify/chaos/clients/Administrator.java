@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -21,6 +23,7 @@ import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -67,6 +70,27 @@ public final class Administrator implements AutoCloseable {
                         .allMatch(each -> each.isr().size() == each.replicas().size()));
     }
 
+    public void awaitCopiesInSync(Set<TopicPartition> partitions, int copies) {
+        until(
+                copies + " copies are in sync",
+                () -> placementOf(partitions).allMatch(each -> each.isr().size() == copies));
+    }
+
+    /** Waits until these have no leader, and has Kafka elect a broker that was not in sync. */
+    public void electUncleanly(Set<TopicPartition> partitions, int broker) {
+        until("broker " + broker + " is elected", () -> {
+            admin.electLeaders(ElectionType.UNCLEAN, partitions).partitions().get();
+            return placementOf(partitions)
+                    .allMatch(each -> each.leader() != null && each.leader().id() == broker);
+        });
+    }
+
+    private Stream<TopicPartitionInfo> placementOf(Set<TopicPartition> partitions) {
+        return placement().entrySet().stream()
+                .filter(each -> partitions.contains(each.getKey()))
+                .map(Map.Entry::getValue);
+    }
+
     /** Moves partitions to these brokers, and makes the first of each its leader. */
     public void reassign(Map<TopicPartition, List<Integer>> brokers) {
         if (brokers.isEmpty()) {
@@ -109,14 +133,20 @@ public final class Administrator implements AutoCloseable {
 
     /** Whether the partition's leader has any memory of a producer. */
     public boolean remembers(TopicPartition partition, long producerId) {
+        return producersOf(partition).stream().anyMatch(producer -> producer.producerId() == producerId);
+    }
+
+    public boolean remembersAnyone(TopicPartition partition) {
+        return !producersOf(partition).isEmpty();
+    }
+
+    private List<ProducerState> producersOf(TopicPartition partition) {
         return insist(
                         "describe producers",
                         () -> admin.describeProducers(List.of(partition))
                                 .partitionResult(partition)
                                 .get())
-                .activeProducers()
-                .stream()
-                .anyMatch(producer -> producer.producerId() == producerId);
+                .activeProducers();
     }
 
     /** Whether any record from an offset on has been deleted or compacted. Nobody may have used transactions there. */

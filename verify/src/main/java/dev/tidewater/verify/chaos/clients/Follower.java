@@ -95,6 +95,13 @@ public final class Follower implements AutoCloseable {
         routine = follow();
     }
 
+    /** Starts again after {@link #close}, and goes back to these offsets, at which Kafka has cut some logs short. */
+    public void goOnFrom(Map<TopicPartition, Long> offsets) {
+        positions.putAll(offsets);
+        consumer = connect(kafka);
+        routine = follow();
+    }
+
     /** From now on the taker gets no record for which this says yes. */
     public void divert(Predicate<ConsumerRecord<String, String>> other) {
         diverted = other;

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.chaos.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -49,6 +50,7 @@ public final class Cluster implements AutoCloseable {
             "--set=principal.builder.class=org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder",
             "--set=log.cleaner.backoff.ms=500",
             "--set=log.retention.check.interval.ms=1000",
+            "--set=producer.id.expiration.check.interval.ms=1000",
             "--set=replica.socket.timeout.ms=10000",
             "--set=replica.lag.time.max.ms=10000");
 
@@ -206,6 +208,41 @@ public final class Cluster implements AutoCloseable {
         Node node = stranger.orElseThrow();
         node.start();
         return node::dismiss;
+    }
+
+    /** Kills a worker, and starts it again at once. */
+    public void restartWorker(String name) {
+        Node worker = workers.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        try {
+            worker.kill();
+            worker.start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Repair killBroker(int id) throws IOException {
+        Node broker = brokers.get(id - 1);
+        broker.kill();
+        return broker::start;
+    }
+
+    /** One broker gets no records from another. Both stay in the quorum. */
+    public Repair stopFetches(int follower, int leader) throws IOException {
+        List<Endpoint> source = List.of(brokers.get(leader - 1).endpoint());
+        return sandbox.orElseThrow().cut(brokers.get(follower - 1), source, Sandbox.Direction.DIALLING);
+    }
+
+    /** What the controllers have logged of fences, oldest first. A term that is fenced at once shows in no status. */
+    public List<String> fences() throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (Node controller : controllers) {
+            lines.addAll(Files.readAllLines(logOf(controller.name()), ISO_8859_1));
+        }
+        return lines.stream().filter(line -> line.contains("Fencing ")).sorted().toList();
     }
 
     /** The store takes connections and answers nothing. */

@@ -1,6 +1,8 @@
 package dev.tidewater.verify.chaos.cluster;
 
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 
 /** What operators and networks do to a real Kafka or store. They are apart from the deck of faults, and have their own. */
 public enum Operation {
@@ -35,13 +37,33 @@ public enum Operation {
     POISON_RECORD(false),
     /** Kafka holds no trace of whether the last batches were written. */
     FORGOTTEN_OUTPUT(false),
-    DOUBLED_PARTITIONS(false);
+    DOUBLED_PARTITIONS(false),
+    /** This and the rest come only by name. Savepoints are asked for while a later stage is behind, and its input's leader is deposed. */
+    DEPOSED_AT_A_CUT(false),
+    /** The deposed broker leads the journal and the control log. */
+    DEPOSED_JOURNAL(false),
+    /** A worker is killed and starts again while every write waits for one broker's quota. */
+    QUOTA_IN_A_FAILOVER(false),
+    /** As {@link #FORGOTTEN_OUTPUT}, but the last batches leave holes in the log, and its start stays where it was. */
+    COMPACTED_AND_FORGOTTEN(false),
+    /** An output loses results that Kafka had acknowledged. */
+    UNCLEAN_ELECTION(false);
 
     /** Whether it comes among the faults. The others could lose data with them, or need a job that is otherwise well. */
     final boolean inStorms;
 
     Operation(boolean inStorms) {
         this.inStorms = inStorms;
+    }
+
+    /** What {@code --operations} stands for. It does not grow, so that a seed goes on meaning the same run. */
+    public static Set<Operation> usual() {
+        return EnumSet.range(DEPOSED_BROKER, DOUBLED_PARTITIONS);
+    }
+
+    /** Those that take records out of the outputs among the faults. */
+    public static Set<Operation> lossesInStorms() {
+        return EnumSet.of(PURGED_OUTPUT, EXPIRED_OUTPUT, COMPACTED_OUTPUT);
     }
 
     @Override

@@ -195,6 +195,9 @@ public final class Operations {
                         "log.cleaner.min.cleanable.ratio",
                         "0.01")));
             case SLOW_FOLLOWER -> slowDown(cluster.brokers.get(random.nextInt(cluster.brokers.size())));
+            case DEPOSED_AT_A_CUT -> depose(shuffledBrokers().getFirst(), Set.of());
+            case DEPOSED_JOURNAL -> deposeTheJournalsLeader();
+            case QUOTA_IN_A_FAILOVER -> limitOneBroker();
             case QUOTA -> limit(random.nextBoolean() ? "producer_byte_rate" : "consumer_byte_rate");
             default -> throw new IllegalArgumentException(operation + " does not come among the faults");
         };
@@ -228,6 +231,18 @@ public final class Operations {
                     .filter(_ -> random.nextBoolean())
                     .forEach(others::add);
         }
+        return depose(id, others);
+    }
+
+    private Repair deposeTheJournalsLeader() throws IOException {
+        int id = shuffledBrokers().getFirst();
+        kafka.makeLeader(id, topic -> topic.matches(".*\\.(control|journal)"));
+        // So that the nodes have found it.
+        Routine.sleep(3000);
+        return cluster.cutFromQuorum(cluster.brokers.get(id - 1));
+    }
+
+    private Repair depose(int id, Set<String> others) throws IOException {
         kafka.makeLeader(id, topic -> topic.contains(".to.") || others.contains(topic));
         // A write or a trim that waited for the victim would make the controller look for its brokers again.
         List<TopicPartition> spared = kafka.placement().keySet().stream()
@@ -245,7 +260,8 @@ public final class Operations {
         };
     }
 
-    private void askForSavepoints(Duration duration) {
+    /** Asks twice a second. */
+    public void askForSavepoints(Duration duration) {
         SplittableRandom own = random.split();
         try (var _ = Routine.every(500, "saver", () -> clients.beginSavepoint(own))) {
             Routine.sleep(duration.toMillis());
@@ -298,6 +314,12 @@ public final class Operations {
         recorder.note("the job's clients get a " + quota);
         kafka.setQuota(quota, (double) Math.min(clients.tightQuota(), LOOSEST_QUOTA));
         return () -> kafka.setQuota(quota, 1e12);
+    }
+
+    /** Each broker has a quota of its own, so the control log waits for the workers' bytes only where it shares their leader. */
+    private Repair limitOneBroker() {
+        kafka.makeLeader(shuffledBrokers().getFirst(), _ -> true);
+        return limit("producer_byte_rate");
     }
 
     private static Repair lasting(Runnable change) {

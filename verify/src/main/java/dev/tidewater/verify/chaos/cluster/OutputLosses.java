@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -67,6 +68,21 @@ public final class OutputLosses {
     /** Kills every node of the job, as {@link #killAmidBatches} does. Nothing else may be going on. */
     public void killTheJob() throws IOException {
         killAmidBatches(cluster.jobNodes());
+    }
+
+    /**
+     * Has the brokers forget the dead job's producers, and then compacts its last records away. For a producer that it remembers,
+     * the cleaner keeps the last batch's header.
+     */
+    public void forgetAndCompact() {
+        Set<TopicPartition> outputs = readToTheEnd().keySet();
+        kafka.configureBrokers(Map.of("producer.id.expiration.ms", "1000"));
+        Administrator.until(
+                "every producer is forgotten", () -> outputs.stream().noneMatch(kafka::remembersAnyone));
+        // The followers look once a second too.
+        Routine.sleep(2000);
+        kafka.configureBrokers(Map.of("producer.id.expiration.ms", ""));
+        letCompact();
     }
 
     /** With controllers alive it is a race with the failover, so it is done over and over. */

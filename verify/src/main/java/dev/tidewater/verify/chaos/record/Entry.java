@@ -147,6 +147,12 @@ public sealed interface Entry {
     /** How much of each resource was in use under load. */
     record Sample(long nanos, Map<Resource, Long> use) implements Entry {}
 
+    /** Running totals for the cores that the run may use: all their time, the part that was not idle, and the run's own part. */
+    record Load(long nanos, int cores, long ticks, long busyTicks, long ownTicks) implements Entry {}
+
+    /** The time for which a goal was awaited in vain. */
+    record Missed(long startNanos, long endNanos, String goal) implements Entry {}
+
     /** Something that had to come about by itself once the faults had stopped, and what stood in its way if it did not. */
     record Goal(
             Kind kind,

@@ -29,7 +29,11 @@ public final class ExactlyOnceChecker {
     /** What may be left of a size limit for the framing of a batch and its record, and for compression that fails. */
     private static final int FRAMING_BYTES = 150;
 
+    /** The results of one input key under one key of an output. They are published in order, so only the last can be in doubt. */
+    private record Series(String topic, String outputKey, Object source) {}
+
     private final LedgerOracle oracle;
+    private final Map<Series, List<Object>> published = new HashMap<>();
     private final Set<Line> totals = new HashSet<>();
     private final Set<Line> entries = new HashSet<>();
     private final Set<Place> deadLetters = new HashSet<>();
@@ -83,6 +87,9 @@ public final class ExactlyOnceChecker {
                 yield deadLetters.add(place);
             }
         };
+        if (first) {
+            published.computeIfAbsent(seriesOf(result), _ -> new ArrayList<>()).add(identityOf(result));
+        }
         if (!first && !replacesALostCopy(result) && !spendAllowance(result)) {
             throw new Violation("P1", result + " was published twice");
         }
@@ -104,6 +111,19 @@ public final class ExactlyOnceChecker {
         int copies = lostCopies.getOrDefault(identityOf(result), 0);
         lostCopies.put(identityOf(result), Math.max(0, copies - 1));
         return copies > 0;
+    }
+
+    private static Series seriesOf(LedgerResult result) {
+        return switch (result) {
+            case LedgerResult.Total(String key, Line line) -> new Series(result.topic(), key, line.key());
+            case LedgerResult.BookEntry(String book, Line line) -> new Series(result.topic(), book, line.key());
+            case LedgerResult.DeadLetter(Place place, Entry record) ->
+                // Those with no key may go to any partition, so each stands alone.
+                new Series(
+                        result.topic(),
+                        Arrays.toString(record.key()),
+                        record.key() == null ? place : place.partition());
+        };
     }
 
     private static Object identityOf(LedgerResult result) {
@@ -184,25 +204,30 @@ public final class ExactlyOnceChecker {
         }
     }
 
-    /** What one remedy may repeat: so many records, and only results of events that had been sent by then. */
+    /** What one remedy may repeat: so many records, only results of events that had been sent by then, and none that so many later ones had followed. */
     private final class Allowance {
         private final Map<String, Integer> events = new HashMap<>();
         private final Set<Place> rejected = Set.copyOf(oracle.deadLetters().keySet());
+        private final Set<Object> settled = new HashSet<>();
         private long records;
 
         Allowance(long records) {
             this.records = records;
+            published
+                    .values()
+                    .forEach(series -> settled.addAll(series.subList(0, (int) Math.max(0, series.size() - records))));
             oracle.histories()
                     .forEach(history ->
                             events.put(history.key(), history.versions().size()));
         }
 
         boolean covers(LedgerResult result) {
-            return switch (result) {
-                case LedgerResult.Total total -> covers(total.line());
-                case LedgerResult.BookEntry entry -> covers(entry.line());
-                case LedgerResult.DeadLetter letter -> rejected.contains(letter.place());
-            };
+            return !settled.contains(identityOf(result))
+                    && switch (result) {
+                        case LedgerResult.Total total -> covers(total.line());
+                        case LedgerResult.BookEntry entry -> covers(entry.line());
+                        case LedgerResult.DeadLetter letter -> rejected.contains(letter.place());
+                    };
         }
 
         private boolean covers(Line line) {

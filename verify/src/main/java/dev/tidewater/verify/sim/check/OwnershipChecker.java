@@ -234,16 +234,16 @@ public final class OwnershipChecker {
         return failedOver.size();
     }
 
-    /** All of a key's events before this offset are in commits that count. */
+    /**
+     * All of a key's events before this offset are in commits that count. While the journal is waived nothing shows how far an open
+     * epoch has come, so there is no limit until the key's epochs are closed in the control log.
+     */
     public long committedOffset(History key) {
-        if (journalWaived) {
-            return Long.MAX_VALUE;
-        }
         int hash = Keys.hash(Codecs.STRING.encode(key.key()));
         long offset = 0;
         for (Tenure tenure : tenures.values()) {
             if (tenure.range.contains(key.partition(), hash)) {
-                offset = Math.max(offset, tenure.offset);
+                offset = Math.max(offset, journalWaived && !tenure.ended ? Long.MAX_VALUE : tenure.offset);
             }
         }
         return offset;

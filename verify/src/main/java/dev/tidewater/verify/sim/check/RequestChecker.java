@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.check;
 
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Service;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -14,6 +15,7 @@ import dev.tidewater.engine.port.Witness;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Wiretap;
+import dev.tidewater.verify.sim.jobs.Alarms;
 import dev.tidewater.verify.sim.jobs.Lookups;
 import dev.tidewater.verify.sim.jobs.Lookups.Request;
 import dev.tidewater.verify.sim.world.Coverage;
@@ -35,7 +37,7 @@ import java.util.function.Predicate;
 
 /**
  * P16: a request to a service is one that a single pass over the log would make. A worker makes a key's requests in order, one at
- * a time and once each, until it gives up a range, begins a new term, or tries again a call that threw. It keeps to each
+ * a time and once each, until it gives up that key's range, begins a new term, or tries again a failed call of that key. It keeps to each
  * service's limit, and makes no request for a key that it has been told to give up.
  */
 public final class RequestChecker {
@@ -81,7 +83,7 @@ public final class RequestChecker {
         requests.clear();
     }
 
-    private final class Watch implements Tasks, Witness {
+    final class Watch implements Tasks, Witness {
         private final String host;
         private final Ports ports;
         private final Map<Term, Message.Assignment> assignments = new HashMap<>();
@@ -146,7 +148,8 @@ public final class RequestChecker {
         void onMessage(Message message) {
             switch (message) {
                 case Message.Join _ -> {
-                    allowRepeats();
+                    allowRepeats(_ -> true);
+                    waitingKeys = new HashSet<>();
                     inFlight = new HashMap<>();
                     assignments.clear();
                 }
@@ -164,27 +167,30 @@ public final class RequestChecker {
 
         private void onReleased(Checkpoint closing) {
             if (released.add(closing.epoch())) {
-                allowRepeats();
+                allowRepeats(key -> mayHold.test(closing.range(), key));
+                // A record with no key has no order to keep, so its range does not wait for its request.
+                waitingKeys.removeIf(key -> key.startsWith(Alarms.TIP));
             }
         }
 
-        private void allowRepeats() {
-            latest.clear();
-            made.clear();
-            waitingKeys = new HashSet<>();
+        private void allowRepeats(Predicate<String> keys) {
+            latest.keySet().removeIf(keys);
+            made.removeIf(step -> keys.test(step.key()));
+        }
+
+        @Override
+        public void sawCallBeginAgain(byte[] key) {
+            allowRepeats(Codecs.STRING.decode(key, 0, key.length)::equals);
+            ports.witness().sawCallBeginAgain(key);
         }
 
         @Override
         public void sawJobThrow(Throwable error) {
-            allowRepeats();
             ports.witness().sawJobThrow(error);
         }
 
         @Override
         public void saw(Rare rare) {
-            if (rare == Rare.FAILED_CALL_RETRIED_EARLY) {
-                allowRepeats();
-            }
             ports.witness().saw(rare);
         }
 

@@ -2,15 +2,28 @@ package dev.tidewater.verify.sim.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.Ledger.Line;
 import dev.tidewater.verify.sim.jobs.LedgerEvent;
 import dev.tidewater.verify.sim.jobs.LedgerOracle;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
+import dev.tidewater.verify.sim.jobs.LedgerOracle.Place;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.world.Coverage;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -44,6 +57,54 @@ class CheckersTest {
         checker.check(total(3));
 
         assertThatThrownBy(() -> checker.check(total(3))).hasMessageContainingAll("P1", "twice");
+    }
+
+    @Test
+    void aRemedyForOneRecordDoesNotExcuseAResultThatAnotherHadFollowed() {
+        ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
+        checker.check(total(1));
+        checker.check(total(2));
+        checker.allowRepeats(total(1).topic(), 1);
+
+        assertThatThrownBy(() -> checker.check(total(1))).hasMessageContainingAll("P1", "twice");
+        assertThat(checker.check(total(2))).isFalse();
+    }
+
+    @Test
+    void aRemedyDoesNotExcuseADeadLetterThatAnotherOfItsKeyHadFollowed() {
+        ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
+        checker.check(deadLetter(30));
+        checker.check(deadLetter(40));
+        checker.allowRepeats(Ledger.DEAD_LETTERS, 1);
+
+        assertThatThrownBy(() -> checker.check(deadLetter(30))).hasMessageContainingAll("P1", "twice");
+    }
+
+    @Test
+    void aWaivedJournalDoesNotExcuseAReadBeyondAClosedEpoch() {
+        ReadChecker checker = new ReadChecker(oracle, closedAtWhileWaived(15)::committedOffset);
+
+        assertThatThrownBy(() -> checker.begin(key, true).accept(answer(2, 21)))
+                .hasMessageContainingAll("P3", "uncommitted");
+    }
+
+    @Test
+    void aReadUnderAWaivedJournalMayNotShowMoreThanItsEpochClosesWith() {
+        OwnershipChecker ownership = closedAtWhileWaived(15);
+        Epoch open = new Epoch(2);
+        List<ControlEvent.Move> moves = List.of(new ControlEvent.Move(open, Range.whole(0), new Term(1)));
+        ownership.onDecision(planOf(moves));
+        ReadChecker checker = new ReadChecker(oracle, ownership::committedOffset);
+
+        Throwable objection = catchThrowable(() -> {
+            checker.begin(key, true).accept(answer(2, 21));
+            ownership.onDecision(new ControlEvent.Closed(Checkpoint.empty(open, Range.whole(0), 15)));
+        });
+
+        KnownBug.expectFailure(
+                "K67",
+                "no checker objected",
+                () -> assertThat(objection).as("no checker objected").isNotNull());
     }
 
     @Test
@@ -96,6 +157,26 @@ class CheckersTest {
         checker.begin(key, true).accept(answer(1, 11));
         assertThatThrownBy(() -> checker.begin(key, false).accept(answer(1, 11)))
                 .hasMessageStartingWith("P3");
+    }
+
+    @SuppressWarnings("NullAway") // The checker does not read the layout.
+    private static OwnershipChecker closedAtWhileWaived(long offset) {
+        OwnershipChecker ownership = new OwnershipChecker(new Coverage(), _ -> {});
+        ownership.onDecision(new ControlEvent.Created(null, List.of(offset)));
+        ownership.onDecision(new ControlEvent.RemedyApplied(new AppliedRemedy(1, 0, new Remedy.ReplaceJournal(), "")));
+        return ownership;
+    }
+
+    @SuppressWarnings("NullAway") // The checker reads only the moves.
+    private static ControlEvent planOf(List<ControlEvent.Move> moves) {
+        return new ControlEvent.Planned(null, List.of(), List.of(), moves);
+    }
+
+    private LedgerResult deadLetter(long offset) {
+        Place place = new Place(0, offset);
+        Entry record = new Entry(new byte[] {'k'}, new byte[0], List.of());
+        oracle.reject(place, record);
+        return new LedgerResult.DeadLetter(place, record);
     }
 
     private LedgerResult total(int count) {
