@@ -154,6 +154,38 @@ class TimeUnderFaultsTest {
         assertThat(published).containsExactly("out ann", "out ann");
     }
 
+    /** A broker takes a sender's requests one at a time, so the event reaches its log only after two slow writes to another partition. */
+    @Test
+    void anEventThatWaitsBehindSlowWritesToAnotherPartitionIsNotLate() {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(3))), 0);
+        String other = IntStream.range(0, 100)
+                .mapToObj(i -> "key" + i)
+                .filter(key -> scenario.partitionOf(key) != scenario.partitionOf("ann"))
+                .findFirst()
+                .orElseThrow();
+        long sentMillis = now();
+        send("ann", sentMillis);
+        world.timeline().runFor(300 * Timeline.MILLIS);
+
+        for (long waitMillis : List.of(2_400L, 1_000L)) {
+            List<Runnable> mends = IntStream.range(0, 3)
+                    .mapToObj(i -> cluster.kafka().broker(i).stallReplication())
+                    .toList();
+            cluster.kafka()
+                    .partitions("in")
+                    .get(scenario.partitionOf(other))
+                    .writeStray(new Entry(Codecs.STRING.encode(other), Codecs.LONG.encode(now()), List.of()));
+            world.timeline().runFor(waitMillis * Timeline.MILLIS);
+            mends.forEach(Runnable::run);
+            runSeconds(1);
+        }
+        send("ann", sentMillis);
+        runSeconds(20);
+
+        List<String> ofAnn = published.stream().filter(it -> it.endsWith("ann")).toList();
+        KnownBug.expectFailure("E12", "late ann", () -> assertThat(ofAnn).containsExactly("out ann", "out ann"));
+    }
+
     @Test
     void aBrokersClockThatIsAheadMakesNoEventLate() {
         start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
