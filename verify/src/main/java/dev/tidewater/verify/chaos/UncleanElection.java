@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 record UncleanElection(Operator operator, Blocks blocks) {
     private static final int AHEAD = 1;
     private static final int BEHIND = 2;
+    private static final String STAMP_LIMIT = "message.timestamp.before.max.ms";
     private static final Duration A_WHILE = Duration.ofSeconds(3);
 
     /** Says whether the job runs afterwards. */
@@ -29,7 +30,7 @@ record UncleanElection(Operator operator, Blocks blocks) {
         Workload workload = operator.workload();
         Administrator kafka = operator.kafka();
         Follower follower = workload.follower();
-        List<String> output = workload.outputs().subList(0, 1);
+        List<String> output = output();
         Set<TopicPartition> partitions = follower.positions(output).keySet();
         kafka.makeLeader(AHEAD, output::contains);
         kafka.configure(output, Map.of("min.insync.replicas", "1"));
@@ -64,6 +65,7 @@ record UncleanElection(Operator operator, Blocks blocks) {
         boolean freed = operator.awaitUnhealthy("lost results", output.getFirst(), "resume-output|accept-loss")
                 && operator.await("the job goes on after the loss", this::followAdvice)
                 && operator.recovery().test("once the loss is accepted");
+        kafka.configure(output, Map.of(STAMP_LIMIT, "300000"));
         operator.readToTheEnd(workload.outputs());
         follower.divert(_ -> false);
         return freed;
@@ -71,6 +73,12 @@ record UncleanElection(Operator operator, Blocks blocks) {
 
     private Optional<String> followAdvice() {
         blocks.resendAsAdvised();
+        // The dead broker never answered the last batches, so the job waits until they are too old to be taken.
+        operator.setting().api().latest().stream()
+                .flatMap(status -> status.problems().stream())
+                .filter(problem -> problem.contains(STAMP_LIMIT))
+                .findAny()
+                .ifPresent(_ -> operator.kafka().configure(output(), Map.of(STAMP_LIMIT, "15000")));
         operator.advice("accept-loss").forEach(remedy -> operator.cluster().command(Operator.with(remedy, "--yes")));
         return operator.workload()
                 .backlog()
@@ -80,6 +88,10 @@ record UncleanElection(Operator operator, Blocks blocks) {
                         .status()
                         .map(Status::unrest)
                         .orElse(Optional.of("no node gives a status")));
+    }
+
+    private List<String> output() {
+        return operator.workload().outputs().subList(0, 1);
     }
 
     private void sendWhile(Runnable step) {
