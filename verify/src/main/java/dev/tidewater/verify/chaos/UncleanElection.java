@@ -48,7 +48,9 @@ record UncleanElection(Operator operator, Blocks blocks) {
         Routine.sleep(A_WHILE.toMillis());
         Map<TopicPartition, Long> ends = operator.readToTheEnd(output);
         operator.setting().recorder().note("the output goes back from " + ends + " to " + kept);
-        follower.divert(new Repeats(follower.tails(), operator.setting().recorder()));
+        follower.divert(new Repeats(
+                operator.operations().outputLosses().tailsOfOutputs(),
+                operator.setting().recorder()));
 
         follower.close();
         Repair restart = operator.cluster().killBroker(AHEAD);

@@ -195,7 +195,7 @@ public final class Operations {
                         "log.cleaner.min.cleanable.ratio",
                         "0.01")));
             case SLOW_FOLLOWER -> slowDown(cluster.brokers.get(random.nextInt(cluster.brokers.size())));
-            case DEPOSED_AT_A_CUT -> depose(shuffledBrokers().getFirst(), Set.of());
+            case DEPOSED_AT_A_CUT -> deposeAndMisleadTheControllers();
             case DEPOSED_JOURNAL -> deposeTheJournalsLeader();
             case QUOTA_IN_A_FAILOVER -> limitOneBroker();
             case QUOTA -> limit(random.nextBoolean() ? "producer_byte_rate" : "consumer_byte_rate");
@@ -231,18 +231,6 @@ public final class Operations {
                     .filter(_ -> random.nextBoolean())
                     .forEach(others::add);
         }
-        return depose(id, others);
-    }
-
-    private Repair deposeTheJournalsLeader() throws IOException {
-        int id = shuffledBrokers().getFirst();
-        kafka.makeLeader(id, topic -> topic.matches(".*\\.(control|journal)"));
-        // So that the nodes have found it.
-        Routine.sleep(3000);
-        return cluster.cutFromQuorum(cluster.brokers.get(id - 1));
-    }
-
-    private Repair depose(int id, Set<String> others) throws IOException {
         kafka.makeLeader(id, topic -> topic.contains(".to.") || others.contains(topic));
         // A write or a trim that waited for the victim would make the controller look for its brokers again.
         List<TopicPartition> spared = kafka.placement().keySet().stream()
@@ -258,6 +246,38 @@ public final class Operations {
             reconnect.run();
             kafka.reassign(spared.stream().collect(toMap(each -> each, _ -> shuffledBrokers())));
         };
+    }
+
+    /**
+     * Every trim makes a controller ask the next broker who leads, so one that reaches the others is never misled for long. Here the
+     * controllers reach only the victim. It has the only copy of the control log, so it has no successor there, and goes on taking writes.
+     */
+    private Repair deposeAndMisleadTheControllers() throws IOException {
+        int id = shuffledBrokers().getFirst();
+        kafka.makeLeader(id, topic -> topic.contains(".to."));
+        List<TopicPartition> control = kafka.placement().keySet().stream()
+                .filter(partition -> partition.topic().endsWith(".control"))
+                .toList();
+        kafka.reassign(control.stream().collect(toMap(each -> each, _ -> List.of(id))));
+        askForSavepoints(Duration.ofSeconds(3));
+        List<Endpoint> others = allBut(id).stream()
+                .map(other -> cluster.brokers.get(other - 1).endpoint())
+                .toList();
+        List<Repair> repairs = new ArrayList<>();
+        for (Node controller : cluster.controllers) {
+            repairs.add(cluster.sandbox.orElseThrow().cut(controller, others, Sandbox.Direction.BOTH_WAYS));
+        }
+        repairs.add(cluster.cutFromQuorum(cluster.brokers.get(id - 1)));
+        repairs.add(() -> kafka.reassign(control.stream().collect(toMap(each -> each, _ -> shuffledBrokers()))));
+        return Repair.ofAll(repairs);
+    }
+
+    private Repair deposeTheJournalsLeader() throws IOException {
+        int id = shuffledBrokers().getFirst();
+        kafka.makeLeader(id, topic -> topic.matches(".*\\.(control|journal)"));
+        // So that the nodes have found it.
+        Routine.sleep(3000);
+        return cluster.cutFromQuorum(cluster.brokers.get(id - 1));
     }
 
     /** Asks twice a second. */
