@@ -18,7 +18,12 @@ At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-che
 It is not known. A failure of P7 like the first has since been traced to [E1](bug-E1-no-collection-while-a-savepoint-waits.md), but the first's record is gone. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
 
 ## Fix
-Nothing has been tried yet. Record the processors' load in every run, so that a starved run can be told from a slow engine. Keep the record of each run that fails, and run the shop job for an hour on idle cores to judge P7.
+Every run of `tidewater chaos` now records each second how busy its cores were, and how much of that was its own work. The verdict gives both for the whole run, and for the wait of each goal that was missed.
+A run that fails keeps its directory, and so does a test of `ChaosIT`. So the next such failure can be told from a starved run. The old ones cannot, since their records are gone.
+
+The trap `frozen-through-replace` missed with seeds 9203 and 9325, because it waited for the job's commits to bring one partition of the new journal to one offset. It now pads that partition itself.
+
+The shop job has yet to run for an hour on idle cores, which would judge P7.
 
 ## Test
-There is none, since none of these failures can be repeated at will.
+`LoadSummaryTest` checks what the verdict says. No test shows the failures, since none of them can be repeated at will.

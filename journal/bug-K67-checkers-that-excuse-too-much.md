@@ -1,22 +1,30 @@
 # K67. Checkers that excuse more than the fault explains
 
-**Open.** Rank check, weak check. After a remedy or an exception, the simulator and `tidewater chaos` excuse some repeats that it cannot have caused, so a bug that shows only then could pass. Runs with no remedy and no exception are judged exactly.
+**Open.** Rank check, weak check. The simulator does not check that a read is committed while a lost journal is being replaced, and `tidewater chaos` takes the job's word for where its records in doubt begin, so an early read or a needless block could pass there. Runs with no remedy are judged exactly.
 
 ## How it showed
-It was found by reading.
-
-- `ExactlyOnceChecker` let a later fault use what was left of a remedy's allowance of repeats.
-- `RequestChecker` excuses all of a worker's keys when one call has thrown.
-- `Blocks.recoverFromStorm` takes the start of a gap at the job's word.
-- Reads and ownership are not compared with a journal while it is replaced.
-- The planner's tests were eased in `ac090ab`, and take a limit from the planner's own result.
+It was found by reading. Each excuse was a count or a period, where it should name the records or keys that it covers.
 
 ## Cause
-Each excuse is a count or a period, where it should name the records or keys that it covers.
+The checkers knew that a remedy or an exception had happened, and not what it touched.
 
 ## Fix
-The first is mostly fixed: an allowance now covers only the results of events that had been sent when its remedy was logged. It does not name the records that were in doubt.
-Nothing has been tried for the others. An exception should excuse only its own key or range, which the engine does not yet tell its `Witness`.
+| excuse | it covered | it now covers |
+| --- | --- | --- |
+| a call threw (`RequestChecker`) | every key of the worker | that call's key, which the engine tells its `Witness` |
+| a range was released | every key of the worker, and their open requests | that range's keys. Only a record with no key may have a second request open. |
+| a resend of N records (`ExactlyOnceChecker`) | any N results of events that had been sent | only those among the last N of their key |
+| the journal is being replaced (`OwnershipChecker`) | reads of every key | those of keys with an open epoch |
+| a plan missed the limit on reads (`BalanceTest`) | any plan that missed it | the one row of the table that is known to |
+
+With these, 2,000 seeds of `LEDGER`, 1,500 each of `ALARMS` and `OUTPUTS`, and 1,000 of `REQUESTS` passed. A first form failed four seeds of the alarms, because it took a record with no key for a key.
+
+What is left:
+- While the journal is being replaced, nothing shows how far an open epoch has committed. The checker could compare what was read with the offset at which that epoch closes, unless the remedy goes back. That has not been tried.
+- `Blocks.recoverFromStorm` asks Kafka whether the producer is forgotten and records are gone, but from the offset that the job names. Kafka's consumer shows no producer ids, so the checker has no offset of its own. It would have to read batch headers before each loss.
+- A resend's allowance does not name the producer, so it covers the last results of other workers' keys too.
 
 ## Test
-`CheckersTest.whatARemedyMayRepeatDoesNotExcuseTheResultOfALaterEvent` shows the first, and failed before that change. The others have no test yet.
+`RequestCheckerTest` has the first two rows. `CheckersTest` has the next two, in `aRemedyForOneRecordDoesNotExcuseAResultThatAnotherHadFollowed`, `aRemedyDoesNotExcuseADeadLetterThatAnotherOfItsKeyHadFollowed` and `aWaivedJournalDoesNotExcuseAReadBeyondAClosedEpoch`. All five fail with the old checkers.
+
+`CheckersTest.aReadUnderAWaivedJournalMayNotShowMoreThanItsEpochClosesWith` is expected to fail. The last two items have no test, since those checkers are not yet given what would tell a good record from a bad one.

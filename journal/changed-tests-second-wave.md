@@ -6,7 +6,7 @@ These lines of tests and checkers changed after `9d58f61`. Somebody who did not 
 | change | what could hide | now |
 | --- | --- | --- |
 | `LocalClusterBugsIT` waited 8 s for a stranger's request to fail | A request that was let in, and timed out on a crowded machine, passed. | It asks on a plain TLS socket, which the broker must close unanswered. A timeout fails the test, and a member must get an answer in the same way. |
-| The promises' `Judge` excused exit code 1 of a worker whose code is not the cluster's | During the trial `upgrade`, any such exit of a worker with the old code. | That life's log must also say that the job refused its code. The trial has not been run again since. |
+| The promises' `Judge` excused exit code 1 of a worker whose code is not the cluster's | During the trial `upgrade`, any such exit of a worker with the old code. | That life's log must also say that the job refused its code. [Another reader has checked that](changed-tests-checks.md#the-rule-that-excuses-exit-code-1). |
 
 ## As strict, or stricter
 | change | verdict |
