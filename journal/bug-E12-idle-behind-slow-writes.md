@@ -1,6 +1,6 @@
 # E12. A partition passes for idle while its events wait behind slow writes
 
-**Open.** Rank 2, wrong answer. If a slow follower makes each write to an input take a second or two, events that wait in their sender's connection for longer than the idle timeout can go to the late output. Give `idleAfter` a timeout that is longer than `replica.lag.time.max.ms`, or several times your slowest write.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 In the trial `clocks` of [the check of the promises](promise-checks.md), seed 9602 on `8f8842b8`, one broker's clock was stepped back by 40 s. For 4.6 s after that, a write to some partitions took 1.5 s.
@@ -15,7 +15,11 @@ This is read from the record and the code, since nothing logs a check that passe
 Three seconds after their last records the two partitions asked for the first time, just as a slow write ended.
 
 ## Fix
-Nothing has been tried yet. Look at the topic all through a partition's quiet time, let any failure restart the wait of every partition of the topic, and count a noticeable wait for replication as a failure.
+`FollowerWatch` times the topic's replication five times a second, for as long as any of its partitions is quiet and could go idle. A wait of over a second begins the wait for idleness again, for all of the topic's partitions.
+A shorter one keeps the idle watermark back by ten times its length, for ten seconds, since a sender can have six requests in a row. So a cluster whose followers are always somewhat slow still has idle watermarks, only later ones.
+
+It costs a worker with such a partition two more requests to each of the topic's leaders in each sample, and jobs without `idleAfter` nothing.
+It bounds the wait in a connection. A sender that has built up a backlog of its own, or that waits behind another topic, cannot be told from a quiet one.
 
 ## Test
-`TimeUnderFaultsTest.anEventThatWaitsBehindSlowWritesToAnotherPartitionIsNotLate` is expected to fail. It shows the first of the two causes. The simulator's log has no second of patience, so the other needs `SlowFollowerIT`.
+`TimeUnderFaultsTest.anEventThatWaitsBehindSlowWritesToAnotherPartitionIsNotLate` and `norIsOneThatWaitsBehindWritesOfUnderASecond` fail without the fix. `SlowFollowerIT.aWaitOfUnderASecondIsTimed` asks real brokers.

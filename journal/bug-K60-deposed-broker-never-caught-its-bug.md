@@ -6,7 +6,7 @@
 The operations `deposed-broker`, `quota` and `compacted-output` of `tidewater chaos` [all passed on 0.1](operations-in-chaos.md#does-01-fail), which is known to go wrong under each.
 
 ## Cause
-- **`deposed-broker`.** Every trim makes the controller ask the next broker who leads, and these runs trim every second. So it learns of the new leaders about as soon as the workers do, and is never misled at a cut.
+- **`deposed-broker`.** This is from reading. Every trim makes the controller ask the next broker who leads, and these runs trim every second. So it learns of the new leaders about as soon as the workers do, and is never misled at a cut.
   A first sharper form only waited for results and burdened a later stage more. A build with no confirmation in `Cut` and no refresh by age passed it (seed 9661).
 - **`quota`.** Half the time it limits only fetches, no worker joins under it, and the drill compared only the terms from before it.
 - **`compacted-output`.** For a producer that it remembers, Kafka keeps the last batch's header, so the job never has to reason about the holes.

@@ -157,6 +157,22 @@ class TimeUnderFaultsTest {
     /** A broker takes a sender's requests one at a time, so the event reaches its log only after two slow writes to another partition. */
     @Test
     void anEventThatWaitsBehindSlowWritesToAnotherPartitionIsNotLate() {
+        sendAnnBehindWritesThatTake(List.of(2_400L, 1_000L), 1_000);
+
+        assertThat(published.stream().filter(it -> it.endsWith("ann"))).containsExactly("out ann", "out ann");
+    }
+
+    @Test
+    void norIsOneThatWaitsBehindWritesOfUnderASecond() {
+        sendAnnBehindWritesThatTake(List.of(900L, 900L), 750);
+
+        assertThat(published.stream().filter(it -> it.endsWith("ann"))).containsExactly("out ann", "out ann");
+        send("ann", now() - 5_000);
+        runSeconds(2);
+        assertThat(published).as("once writes are quick again").endsWith("late ann");
+    }
+
+    private void sendAnnBehindWritesThatTake(List<Long> millis, long gapMillis) {
         start(() -> timed(byField().idleAfter(Duration.ofSeconds(3))), 0);
         String other = IntStream.range(0, 100)
                 .mapToObj(i -> "key" + i)
@@ -167,7 +183,7 @@ class TimeUnderFaultsTest {
         send("ann", sentMillis);
         world.timeline().runFor(300 * Timeline.MILLIS);
 
-        for (long waitMillis : List.of(2_400L, 1_000L)) {
+        for (long waitMillis : millis) {
             List<Runnable> mends = IntStream.range(0, 3)
                     .mapToObj(i -> cluster.kafka().broker(i).stallReplication())
                     .toList();
@@ -177,13 +193,10 @@ class TimeUnderFaultsTest {
                     .writeStray(new Entry(Codecs.STRING.encode(other), Codecs.LONG.encode(now()), List.of()));
             world.timeline().runFor(waitMillis * Timeline.MILLIS);
             mends.forEach(Runnable::run);
-            runSeconds(1);
+            world.timeline().runFor(gapMillis * Timeline.MILLIS);
         }
         send("ann", sentMillis);
         runSeconds(20);
-
-        List<String> ofAnn = published.stream().filter(it -> it.endsWith("ann")).toList();
-        KnownBug.expectFailure("E12", "late ann", () -> assertThat(ofAnn).containsExactly("out ann", "out ann"));
     }
 
     @Test
