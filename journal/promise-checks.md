@@ -88,6 +88,39 @@ They are of `9d58f61` unless a row says otherwise. All but the one in CI shared 
 
 "Small" is `--rate 200 --meters 500 --reads 50 --max-workers 3 --controllers 2 --partitions 3`. The limit on the store falls with the rate.
 
+## The runs of `8f8842b8`
+They ran one at a time on eight cores, while other work kept the machine at a load average of 30 to 110.
+
+| seed | seconds, trap or trials | verdict |
+| --- | --- | --- |
+| 9601 | 80 | Passed, with 182,941 events and 27 faults. |
+| 9602 | all the usual trials with a storm of 30 s, and then `suspension` | **Failed** PR15 in `clocks`, with 6 late events ([E12](bug-E12-idle-behind-slow-writes.md)). Every other answer was right, for 131,921 events and 50 faults. |
+| 9603 | `old-voter` | Passed. |
+| 9604 | `frozen-through-replace` | Passed. Nobody used the partition that the worker waited on, so the trap would have missed without its new padding. |
+| 9605 | `forgotten-after-a-cut` | Passed. |
+| 9606 | `empty-voter` | Passed. |
+| 9607 | `forgotten-producer` | Passed. |
+| 9608 | `new-release`, from `6bfbb9f` | **Failed** PR16 and PR41, by a fault of the new trap: the job stayed unhealthy for want of two topic settings that the changelog asks for, and the trap now sets them. No wrong answer showed in 274,349 events, though the last audit did not run. The two builds refuse each other's connections, so the new leader fenced every old worker after 20 s. |
+| 9602, on `e83822c8` | `clocks`, `cut-broker` | Passed, now that E12 is fixed. E12 depends on timing, so one pass proves little. |
+
+The traps' controls and `wrong-clock-at-start` were not run.
+
+These are of `tidewater chaos`, with the engine of that commit. Those with `--operation` were small, and had no storm to speak of.
+
+| options | seed | verdict |
+| --- | --- | --- |
+| `--operation=compacted-and-forgotten,unclean-election,` and two more | 9660 | **Failed** P15, and so P1 and P7, by a fault of the new drill. After `resume-output` the job said that it would wait 602 s unless the topic's limit on old stamps was lowered, [as documented](../docs/commands.md). The drill gave up after 120 s. It now lowers that limit. |
+| `--operation=unclean-election,deposed-journal,quota-in-a-failover` | 9660 | **Failed** P1 and P15, by another fault of that drill: it took an input record for the repeat of an equal one, and left it out of the record. The other two drills met all their goals. |
+| `--operation=compacted-and-forgotten,unclean-election` | 9660 | Passed, with both faults of the drill mended. |
+| `--job shop --operation=deposed-at-a-cut` in its first form, on a build without the safeguard | 9661 | **Passed, and should not have.** The drill was sharpened. |
+| `--operation=quota-in-a-failover`, on a build without the safeguard | 9662 | Failed P15, [as it should](bug-K60-deposed-broker-never-caught-its-bug.md). |
+| `--operation=compacted-and-forgotten`, on a build without the safeguard | 9663 | Failed P15, as it should. |
+| `--job shop --operation=deposed-at-a-cut`, on a build without the safeguard | 9664 | Failed P10 and P5, as it should. |
+| the same, with the safeguard | 9664 | Passed. The savepoint that was asked for under the deposed broker completed only once that was back. |
+| `--operations --disasters --duration 1m --rate 500` | 9651 | Passed, with 213,535 events and 15 faults. |
+
+There was no time for a plain run of either job, for `--tls`, for Kafka 3.9, or for the shop job with `--operations` or `--disasters`.
+
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
 Its processes were short of cores: the workers logged stalls throughout, and p99 was 1.8 s before any fault. The other suspect is [the search for monitors](bug-K18-parked-inside-synchronized.md) at every wait of a call, which `cda0e40` made cheaper.
