@@ -49,7 +49,7 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `047e970f` | 9322 | `empty-voter` | Passed. |
 | `047e970f` | 9323 | `forgotten-after-a-cut` | Passed. |
 | `047e970f` | 9324 | `forgotten-producer` | Passed. |
-| `047e970f` | 9325 | `frozen-through-replace` | **Incomplete.** The trap missed, since no worker was given the partition of the new journal that it waited on. In those 400 s the brokers used four cores, which the trap's polling may or may not explain. |
+| `047e970f` | 9325 | `frozen-through-replace` | **Incomplete.** The trap missed, since no worker was given the partition of the new journal that it waited on. In those 400 s the brokers used four cores, which is unexplained. The same steps on one broker, with the counting job at 500 events a second, showed no node spinning: the broker used 23% of a core and loopback carried 1,997 packets a second after the replacement, against 20% and 2,003 before the deletion. Polling as the trap does added 11%. |
 | with the last fix of K3 | 4801 | `trials=wrong-clock-at-start` | Passed, with `RATE=200` on three cores, 21,304 events and both wrong clocks. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
@@ -83,6 +83,8 @@ They are of `9d58f61` unless a row says otherwise. All but the one in CI shared 
 | `--operations --duration 2m --rate 500` | 9403 | Passed. |
 | `--job shop --operations --duration 1m`, small | 9404 | **Failed** P5 and P7. It had not caught up 120 s after its storm, which ended in blocked outputs and their remedies, so its drills did not run. At rest the store had 4.4 MB where 3.9 are allowed, for a savepoint of 0.12 MB, as in seed 9401. |
 | `--operation=slow-follower,small-batches --duration 10s`, small, on `504c9d45` | 9405 | Passed. |
+| the options of seed 9404, with the fixes of Q8 and K65, on three cores at a load average of 85 to 130 | 9404 | **Failed** P15, in 1 of 42 checks: 678 results had not come 120 s into the drill with a slow follower, while some outputs took over 15 s to acknowledge. P5 and P7 held, with 171,407 events and 23 faults. |
+| the options of seed 9401, in the same way | 9401 | **Failed** P5: 25,875 results had not come 120 s after the storm. They all came later. P7 held, with 76,318 events and 24 faults. |
 | `--tls`, on `504c9d45` | 816141 | Passed. The same seed had failed P5 and P7 at a load average of 170, when the job did not start within 120 s. |
 | the shop run of `ChaosIT`, in a full CI on about `dd3a7aa8` | 1 | **Failed** P5 at a load average of about 200: one starved worker was 2,914 outputs behind after 120 s. |
 

@@ -10,9 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -32,6 +30,7 @@ import java.util.stream.Stream;
  * @param futureRecords those that its owners have stopped before, at or beyond the offset
  * @param notes of the undeclared states that its keys may have, oldest first
  * @param wayBack present while it has runs that no leader has seen in the store
+ * @param requestMillis for how long after a fence of its owner a request to a service for its keys may still be open
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -45,7 +44,8 @@ public record Checkpoint(
         @Field(30) List<Long> skippedTimers,
         @Field(31) List<FutureRecord> futureRecords,
         @Field(60) List<StateNote> notes,
-        @Field(100) Optional<WayBack> wayBack) {
+        @Field(100) Optional<WayBack> wayBack,
+        @Field(value = 114, optional = true) long requestMillis) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -70,7 +70,8 @@ public record Checkpoint(
                 List.of(),
                 List.of(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                0);
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -116,7 +117,11 @@ public record Checkpoint(
                         .toList())
                 .noting(predecessors.stream()
                         .flatMap(part -> part.notes.stream())
-                        .toList());
+                        .toList())
+                .withRequestMillis(predecessors.stream()
+                        .mapToLong(Checkpoint::requestMillis)
+                        .max()
+                        .orElseThrow());
     }
 
     /** There is none if some of the spans were in a journal that has been replaced since. */
@@ -159,7 +164,8 @@ public record Checkpoint(
                 skippedTimers,
                 notBefore(newOffset, futureRecords.stream()),
                 notes,
-                wayBack);
+                wayBack,
+                requestMillis);
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
@@ -176,14 +182,27 @@ public record Checkpoint(
                 skippedTimers,
                 futureRecords,
                 notes,
-                wayBack);
+                wayBack,
+                requestMillis);
     }
 
     /** Besides those that it has. Any that its offset has passed are left out. */
     public Checkpoint stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, all, notes, wayBack);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                skippedTimers,
+                all,
+                notes,
+                wayBack,
+                requestMillis);
     }
 
     /** @param nonces of skips of timers that have been used */
@@ -196,17 +215,27 @@ public record Checkpoint(
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, readEnds, latest, futureRecords, notes, wayBack);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                latest,
+                futureRecords,
+                notes,
+                wayBack,
+                requestMillis);
     }
 
     /** With these notes too, unless it has their layouts. */
     public Checkpoint noting(List<StateNote> more) {
-        if (more.isEmpty()) {
-            return this;
-        }
-        Map<List<String>, StateNote> all = new LinkedHashMap<>();
-        Stream.concat(notes.stream(), more.stream())
-                .forEach(note -> all.putIfAbsent(List.of(note.state(), note.layout()), note));
+        return more.isEmpty() ? this : withNotes(StateNote.union(notes, more));
+    }
+
+    public Checkpoint withNotes(List<StateNote> others) {
         return new Checkpoint(
                 epoch,
                 range,
@@ -218,8 +247,26 @@ public record Checkpoint(
                 readEnds,
                 skippedTimers,
                 futureRecords,
-                List.copyOf(all.values()),
-                wayBack);
+                others,
+                wayBack,
+                requestMillis);
+    }
+
+    public Checkpoint withRequestMillis(long millis) {
+        return new Checkpoint(
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                skippedTimers,
+                futureRecords,
+                notes,
+                wayBack,
+                millis);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -256,7 +303,8 @@ public record Checkpoint(
                 skippedTimers,
                 futureRecords,
                 notes,
-                newWayBack);
+                newWayBack,
+                requestMillis);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -293,7 +341,8 @@ public record Checkpoint(
                 .withLineage(layers, spans, wayBack)
                 .afterSkipping(skippedTimers)
                 .stoppingBefore(futureRecords.stream())
-                .noting(notes);
+                .noting(notes)
+                .withRequestMillis(requestMillis);
     }
 
     /** The next input offset for one key. */

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.Inputs;
 import dev.tidewater.engine.input.PartitionCheck;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -25,7 +26,9 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.Trust;
 import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.time.ClockPoll;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RequestLease;
@@ -89,6 +92,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final Reports reports;
+    private final ClockPoll clockPoll;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
     private final LinkedHashMap<Epoch, HeldRange.Handed> handovers = new LinkedHashMap<>();
@@ -110,6 +114,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
@@ -140,7 +145,11 @@ final class WorkerTerm implements Exchange.Handler {
                 this::wake);
         JobClock clock = new JobClock(
                 ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0, ports.log()::roughnessMillis);
-        Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
+        byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
+        this.clockPoll =
+                new ClockPoll(ports.loop(), clock, then -> ports.log().compareClocks(topics.journal(), probe, then));
+        Stages stages = new Stages(
+                job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,
@@ -152,7 +161,8 @@ final class WorkerTerm implements Exchange.Handler {
                                 ports.loop(),
                                 settings.failureTimeout(),
                                 committer::unfencedNanos,
-                                committer::checkFence)),
+                                committer::checkFence,
+                                committer::restateSoon)),
                 pulse,
                 inputs,
                 draft,
@@ -177,7 +187,8 @@ final class WorkerTerm implements Exchange.Handler {
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault);
+        this.reports = new Reports(
+                workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault, unreachedInputs);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -194,6 +205,7 @@ final class WorkerTerm implements Exchange.Handler {
             Message.Assignment first,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
@@ -209,6 +221,7 @@ final class WorkerTerm implements Exchange.Handler {
                 first,
                 stance,
                 diskFault,
+                unreachedInputs,
                 onGranted,
                 onEnded);
         exchange.handleWith(term);
@@ -246,7 +259,10 @@ final class WorkerTerm implements Exchange.Handler {
                 }
                 ranges.values().forEach(range -> range.beginIfReady(handovers));
             }
-            case Message.Unchanged(Address controller) -> link.heardFrom(controller);
+            case Message.Unchanged unchanged -> {
+                workshop.stages().onHeldRecords(unchanged.heldRecords());
+                link.heardFrom(unchanged.controller());
+            }
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
@@ -330,6 +346,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
+        workshop.stages().onHeldRecords(assignment.heldRecords());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
@@ -410,6 +427,7 @@ final class WorkerTerm implements Exchange.Handler {
         wake();
         workshop.inputs().watchEnds();
         workshop.stages().clock().tick();
+        clockPoll.tick();
         workshop.pulse().tick();
         partCopies.tick();
         waiver.tick();

@@ -9,8 +9,10 @@ import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.commit.RepeatWatch;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
@@ -36,6 +38,9 @@ import java.util.stream.Stream;
 
 /** Commits all of a term's ranges with one append, one commit at a time, and publishes each commit's outputs after it. */
 public final class Committer {
+    /** An idle term commits every two. A journal takes longer than this to lose its leader, get one that lacks its tail, and take a fence. */
+    private static final int TIMEOUTS_OF_LONG_SILENCE = 3;
+
     /** Processing waits when this many full commits' worth of outputs are unpublished. */
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
@@ -115,6 +120,11 @@ public final class Committer {
                 admission.startOffset(),
                 new JournalRecord.Fence(admission.term())::equals,
                 onFenced);
+        journal.findLastAfter(
+                settings.failureTimeout().multipliedBy(TIMEOUTS_OF_LONG_SILENCE),
+                record -> record instanceof Commit commit
+                        && commit.term().equals(admission.term())
+                        && commit.number() == counted);
         this.outputs = OutputWatch.start(
                 facilities.ports(),
                 draft.writtenTopics(),
@@ -123,6 +133,8 @@ public final class Committer {
         this.publisher = Publisher.ofOwnTerm(
                 facilities.ports(), partition, admission.producerId(), outputs, this::checkFence, this::onProgress);
         publisher.receipts().watch(settings.failureTimeout().multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
+        new RepeatWatch(facilities.ports(), publisher.copies())
+                .start(settings.failureTimeout().multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
         this.recoveryPoints = new RecoveryPoints(loop, settings, new RecoveryPoint(1, admission.startOffset()));
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
@@ -360,6 +372,10 @@ public final class Committer {
         return publisher.receipts().lost();
     }
 
+    public List<LateCopy.Repeat> repeats() {
+        return publisher.copies().repeats();
+    }
+
     private void seal(long now) {
         RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
         List<JournalRecord.Section> sections = new ArrayList<>();
@@ -370,7 +386,9 @@ public final class Committer {
                 released.add(range);
             }
         }
-        Optional<Restatement> restated = restateIfDue(now);
+        NoteRoom notes = new NoteRoom();
+        Optional<Restatement> restated = restateIfDue(now, notes);
+        sections.replaceAll(notes::fit);
         List<JournalRecord.OutputBatch> batches = draft.seal();
         Commit commit = new Commit(
                 facilities.admission().term(),
@@ -382,7 +400,8 @@ public final class Committer {
                 publisher.silentOutputs(),
                 restated.isPresent() ? draft.outputEnds() : List.of(),
                 publisher.receipts().takeForCommit(restated.isPresent()),
-                journal.address());
+                journal.address(),
+                publisher.copies().takeForCommit(restated.isPresent()));
         pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
@@ -433,7 +452,8 @@ public final class Committer {
                 commit.silentOutputs(),
                 commit.outputEnds(),
                 commit.receipts(),
-                commit.address());
+                commit.address(),
+                commit.lateCopies());
         // A backlog that never fits has stopped processing, so the journal hardly grows.
         return Optional.of(carrying).filter(it -> payloadBytes(it) <= MOST_PAYLOAD_BYTES);
     }
@@ -477,14 +497,16 @@ public final class Committer {
         return bytes;
     }
 
-    private Optional<Restatement> restateIfDue(long now) {
+    private Optional<Restatement> restateIfDue(long now, NoteRoom notes) {
         if (!mustRestate && now - restatedNanos < settings.failureTimeout().toNanos() / 2) {
             return Optional.empty();
         }
         mustRestate = false;
         restatedNanos = now;
-        List<Checkpoint> checkpoints =
-                ranges.stream().flatMap(range -> range.restate().stream()).toList();
+        List<Checkpoint> checkpoints = ranges.stream()
+                .flatMap(range -> range.restate().stream())
+                .map(notes::fit)
+                .toList();
         Restatement next = new Restatement(checkpoints, facilities.shelf().settledBelow());
         // A failover needs these runs until a later restatement counts. If the store loses one, this disk has the last
         // copy.

@@ -2,17 +2,23 @@ package dev.tidewater.engine.worker.committing;
 
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on what one range could not process. Each method returns false if the stage has nowhere to put it. */
 public final class Rejects {
     public static final String OVERSIZED = "it is larger than " + (Log.MAX_RECORD_BYTES >> 20) + " MiB";
+
+    /** Ends the reason of a record that only its key's owner could tell to be bad. */
+    public static final String RAISED_WATERMARK =
+            " (its time has moved the watermark all the same, which may have made later events late)";
 
     private final Stage<?, ?> stage;
     private final Partition partition;
@@ -62,6 +68,7 @@ public final class Rejects {
                 topic,
                 whole == null
                         ? new DeadLetter(partition.index(), offset, key, value, reason)
+                                .withOwnHeaders(OutputRecords.headersOf(records, index, DeadLetter.MOST_OWN_HEADERS))
                         : new DeadLetter(
                                 partition.index(),
                                 offset,
@@ -69,7 +76,8 @@ public final class Rejects {
                                 value,
                                 reason,
                                 Math.max(0, whole.keyBytes()),
-                                Math.max(0, whole.valueBytes() - header)));
+                                Math.max(0, whole.valueBytes() - header),
+                                Optional.empty()));
     }
 
     private boolean add(@Nullable String topic, DeadLetter letter) {
