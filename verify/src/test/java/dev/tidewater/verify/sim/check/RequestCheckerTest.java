@@ -50,7 +50,9 @@ class RequestCheckerTest {
                 List.of(),
                 List.of(),
                 Optional.empty(),
-                Optional.empty()));
+                Optional.empty(),
+                Optional.empty(),
+                List.of()));
         ask("0");
         ask("1");
     }
