@@ -103,6 +103,7 @@ They ran one at a time on eight cores, while other work kept the machine at a lo
 | 9606 | `empty-voter` | Passed. |
 | 9607 | `forgotten-producer` | Passed. |
 | 9608 | `new-release`, from `6bfbb9f` | **Failed** PR16 and PR41, by a fault of the new trap: the job stayed unhealthy for want of two topic settings that the changelog asks for, and the trap now sets them. No wrong answer showed in 274,349 events, though the last audit did not run. The two builds refuse each other's connections, so the new leader fenced every old worker after 20 s. |
+| 9608 | `new-release`, with those settings | Passed, with 142,470 events. |
 | 9602, on `e83822c8` | `clocks`, `cut-broker` | Passed, now that E12 is fixed. E12 depends on timing, so one pass proves little. |
 
 The traps' controls and `wrong-clock-at-start` were not run.
