@@ -26,7 +26,7 @@ A stage with no dead letters rejects nothing, but blocks. There only a leap of o
 
 It costs each such record one more decoding and call for each range of its partition, on workers that may not own its key. That is at most a thousand records for each second of event time.
 A range spends at most 100 ms on the times of one batch, and reads the rest again, so a slow function does not keep the worker from committing (`InputsTest.aBatchWhoseTimesAreSlowToReadIsTakenAPartAtATime`).
-A function that hangs before it uses its context can therefore cost one restart of each worker with a range of that partition, as a timestamp function can.
+A function that hangs before it uses its context can therefore cost one restart of each worker with a range of that partition, as a timestamp function can. That is [Y20](bug-Y20-a-hang-restarts-every-worker-of-a-partition.md).
 
 It does not cover a verdict that the log does not hold: one that rests on state, timers or a service, or on an output topic's `max.message.bytes`. Such a record moves the watermark as it would if it were accepted.
 That is never silent, since its dead letter's reason then says so. A job can avoid it by checking times before it uses its context, or in its timestamp function.
@@ -45,6 +45,9 @@ At first the dry call saw only a `BadRecordException` from the function itself. 
 A second look found three cases that needed no state and still moved it: a step of a minute or less, a job that allows future times, and an output that is too large whatever the topic's settings.
 `aRejectedRecordThatIsOnlySecondsAheadMovesNoWatermark`, `aRejectedRecordMovesNoWatermarkOfAJobThatAllowsFutureTimes` and `aRecordOfTodayWhoseOutputNoTopicCouldTakeMakesNoEventOfABackfillLate` fail without their fixes.
 A function that fails at random, as one that calls another system directly can, may get different verdicts in two ranges.
+
+A third look reran both first reproductions on `2aaed424`: a count of 5, one dead letter and no late event. Two kills in one dry call changed which events were late, which is [Y21](bug-Y21-kills-decide-the-watermark.md).
+The limit of 100 ms decides only where a batch is cut. With that limit below zero, so that a batch is cut at every chance, 100 seeds of `ALARMS` pass.
 
 ## What cannot be fixed
 Take a partition with two ranges. Eve's record of today is in the first, and behind it comes Ann's record of yesterday, in the second. Eve's range is blocked at an earlier record, and so has not come to hers.

@@ -53,6 +53,8 @@ Checkpoints now keep it. `aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnly
 A job that was running heard nothing when its input lost the limit, and a restored one had only a line in a log. The end of `ChangingInputIT.aNewJobsInputTakesNoRecordThatIsStampedInTheFuture` now checks `status`.
 A range that was far behind believed a record that its neighbour was holding. `aRangeThatIsFarBehindItsNeighbourWaitsBeforeTheRecordFromTheFutureThatThatHasSeen` fails without the fix.
 A job that might not read its input's settings said nothing at all. `ShortExpiryIT.anInputWhoseSettingsTheJobMayNotReadMayTakeRecordsFromTheFuture` fails without the fix.
+A neighbour lets the record go once it is skipped, and holds no other at its offset in a new topic, also after a change of leader and a rescale (`noRangeHoldsTheOffsetOfARecordFromTheFutureOnceThatIsSkippedOrItsTopicIsGone`).
+On `2aaed424` the first reproduction again had no late event and all 200 windows.
 A job that was recovered with `--recover-job` had an empty control log, so by reading it passed for a new one and was refused. It now counts as a job with a past; no test has that case.
 The metering job and the starter have no event time, and the shop job and NEXMark allow future times, so the refusal meets none of them.
 

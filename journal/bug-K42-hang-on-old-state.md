@@ -23,3 +23,8 @@ An earlier fix was taken out again. It marked a call that hung while it could st
 ## Test
 In `DeadlyCallsTest`: `aCallThatHungOnlyOnOldStateDoesNotBlockItsRecord`, `aCallThatWasFatalOnlyOnOldStateDoesNotBlockItsRecord` and `norDoesOneThatWouldHangOnAnOldMap`, which fail without the fix.
 `aCallThatAlwaysHangsCostsOneRestartThoughItWasStartedAhead` holds the other promise, and `HangChecker` is unchanged.
+
+## Attacked
+In the simulator one key had a map of 10 MB and a cache of 1 MiB. Its function read a value and then a scattered entry, and caught every `Throwable` around both reads. It got three bursts of 2,000 events with 1,000 timers each, one just after a restart.
+Each burst ended within 13 s, in under three runs for each call, and every count was right and in order. Pinned pages were not counted. By reading, a call that peeks keeps its one page until it retires, as any other keeps its own.
+A function that catches every `Throwable` and reads again in a loop never ends once it is unwound. That was so before, but a peek now unwinds it far more often.

@@ -40,3 +40,12 @@ With commits of 0.7, 1.4 and 2.5 s, requests went on. But while commits take nea
 A second look found three gaps that the two runs above do not excuse. Both waits ended after a minute; the new owner knew only the timeouts that it had met itself; and while commits were slow the lease was granted all the same.
 `aMoveWaitsForARequestThatIsOpenForMinutes`, `aMoveThatAHandlerNeverLetsEndIsNamedAndEndsWhenItsWorkerIsRestarted`, `aNewOwnerWaitsOutALongTimeoutOfAServiceThatItHasNotAskedYet` and `aNewOwnerWaitsOutTheLongerLeaseOfAWorkerWhoseCommitsWereSlow` fail without their fixes.
 The second replaces a test which asked that such a move end by itself after a minute, with the request still open.
+
+A third look reran the first reproductions on `2aaed424`. In the move and the split, the new owner began 0.05 to 0.14 s after the old request had ended. In the storms with rescales and with pauses, of 3,000 results each, no request began while another of its key was open, or ended after a later one.
+
+- `replace-journal --go-back` went on from a checkpoint that stated no bound, so a request with a timeout of five minutes was overtaken. Such checkpoints now state it, and `LongRequestsTest.aRangeThatGoesBackToItsSnapshotWaitsOutTheTimeout` fails without that.
+  They lag by up to `collection-interval`, so a longer timeout that was first used since then is not covered.
+- A plain `replace-journal` waited for ever behind a handler that hung, which is [Y22](bug-Y22-replace-journal-waits-for-a-handler.md).
+- A job from a savepoint that carried a bound of five minutes made its first request at once.
+- A job whose nodes had all been down for ten minutes, with no request open, still waited 304 s for its first request. A new leader cannot know when the fence was, and the bound never falls. That costs only time.
+- By reading, the lease doubles only after two commits that each outlast it, so it stays under twice the slowest commit. It starts afresh in each term.

@@ -71,6 +71,7 @@ Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6
 | `504c9d45` | 9308 | `wrong-clock-at-start` | **Failed** PR36 and PR48: 125 calls saw state that had expired, which is what was then left of K3. No timer fired early. A second start of this seed, made by mistake, was ended after a minute. |
 | `047e970f` | 9321 | all, with a storm of 30 s | Passed, with 124,024 events and 43 faults, beside a full run of the tests. |
 | `504c9d45` | 9312 | `large-reads` | **Failed** PR26 in the same way as seed 9302. It was run to record the errors' text. |
+| `2aaed424` | 9302 | `large-reads` | **Failed** PR26 in the same way, after the first fix of [E5](bug-E5-large-view-times-out.md), on three crowded cores. No answer was wrong. |
 
 ## Runs of `tidewater chaos`
 They are of `9d58f61` unless a row says otherwise. All but the one in CI shared eight cores with the check of the promises for most of their time, and the rest of the machine was full. None gave a wrong answer.

@@ -13,6 +13,11 @@ public final class BoundedLateness implements WatermarkRule {
     /** Gives a record's event time, or {@link #NONE}. */
     public interface Timestamps {
         long of(Records records, int index);
+
+        /** Whether a record's time must not be read just now, but will be. */
+        default boolean isPaused(Records records, int index) {
+            return false;
+        }
     }
 
     /** An idle partition's watermark moves in steps, since each may cost a commit. */
@@ -84,6 +89,9 @@ public final class BoundedLateness implements WatermarkRule {
     @Override
     public long after(Records records, int index) {
         quiet = false;
+        if (timestamps.isPaused(records, index)) {
+            return HOLD;
+        }
         long millis = timestamps.of(records, index);
         if (time.isDoubtful(millis, records.timestamps()[index])) {
             doubtfulInARow++;

@@ -4,7 +4,6 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.worker.committing.Committer;
 import dev.tidewater.engine.worker.processing.HeldRange;
-import dev.tidewater.engine.worker.processing.Processor;
 import dev.tidewater.engine.worker.processing.Workshop;
 import java.util.Collection;
 import java.util.List;
@@ -41,7 +40,7 @@ final class FallbackOffers {
     private void prepare() {
         dueNanos = Long.MAX_VALUE;
         List<Checkpoint> stored = ranges.stream()
-                .flatMap(range -> range.whileOpen().flatMap(Processor::storedCheckpoint).stream())
+                .flatMap(range -> range.storedCheckpoint().stream())
                 .toList();
         committer.whenSealedIsPublished(() -> {
             ready = stored;

@@ -425,6 +425,44 @@ class TimeUnderFaultsTest {
         assertThat(published).filteredOn(line -> line.startsWith("out")).hasSameSizeAs(keys);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRangeHoldsTheOffsetOfARecordFromTheFutureOnceThatIsSkippedOrItsTopicIsGone(boolean isGone) {
+        start(() -> timed(byField()), 0);
+        cluster.ensureWorkers(3);
+        runSeconds(10);
+        operator.client().command(new Command.Rescale(3), _ -> {});
+        runSeconds(20);
+        int partition = hostsWith(0).size() > 1 ? 0 : 1;
+        List<String> keys = IntStream.range(0, 60)
+                .mapToObj(key -> "k" + key)
+                .filter(key -> scenario.partitionOf(key) == partition)
+                .toList();
+        long offset = produce(partition, keys.getFirst(), now() + HOUR, now() + HOUR);
+        runSeconds(20);
+        assertThat(problems()).anyMatch(problem -> problem.contains("came from the future"));
+
+        if (isGone) {
+            cluster.kafka().recreate("in", 2);
+            runSeconds(30);
+            operator.client().remedy(new Remedy.ResetInput("", false, List.of()), true, _ -> {});
+        } else {
+            CallSite site = CallSite.ofRecord("in", new Partition("in", partition), offset);
+            operator.client().remedy(new Remedy.SkipRecord(site, true, true), true, _ -> {});
+        }
+        runSeconds(20);
+        cluster.controllers().forEach(Machine::kill);
+        cluster.controllers().forEach(cluster::boot);
+        runSeconds(20);
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        runSeconds(20);
+        keys.forEach(key -> send(key, now()));
+        runSeconds(20);
+
+        assertThat(published).filteredOn(line -> line.startsWith("out")).hasSameSizeAs(keys);
+        assertThat(problems()).isEmpty();
+    }
+
     /** So it is after a pause in which the machine's clocks stood still, until a commit tells the brokers' time. */
     @Test
     void aSoundRecordThatIsReadWhileBothClocksAreBehindIsNotHeldForGood() {

@@ -72,7 +72,7 @@ public final class HungCalls {
                 .ifPresent(this::log);
     }
 
-    /** A range says itself that it is blocked, so these are only for partitions with a range that no worker speaks for, and for views. */
+    /** A range says itself that it is blocked, so these are only for views, for partitions with a range that no worker speaks for, and for those that wait before a paused record's time. */
     public List<String> problems() {
         Stream<String> views = state.hungCalls().stream()
                 .filter(call -> call.site().isView())
@@ -80,7 +80,8 @@ public final class HungCalls {
         Stream<String> others = state.hungCalls().stream()
                 .filter(call -> !call.site().isView() && !call.ahead())
                 .filter(call -> !state.remedies().isSkipping(call.site()))
-                .filter(call -> sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
+                .filter(call -> (call.isPause() && call.inTimestamp())
+                        || sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
                 .map(call ->
                         call.explain() + ". To go on without it: " + call.site().skipCommand());
         return Stream.concat(others, views).distinct().toList();

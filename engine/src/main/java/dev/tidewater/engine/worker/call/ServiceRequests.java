@@ -185,7 +185,7 @@ public final class ServiceRequests {
         }
     }
 
-    private boolean hasOpen(Range range) {
+    public boolean hasOpen(Range range) {
         return behindOpen.keySet().stream().anyMatch(key -> isIn(key, range));
     }
 

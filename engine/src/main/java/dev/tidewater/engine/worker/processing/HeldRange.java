@@ -10,6 +10,8 @@ import dev.tidewater.engine.migration.RangeState;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -211,6 +213,13 @@ public final class HeldRange implements Participant {
         return phase == Phase.OPEN ? Optional.of(processor()) : Optional.empty();
     }
 
+    /** See {@link Processor#storedCheckpoint}. */
+    public Optional<Checkpoint> storedCheckpoint() {
+        return whileOpen()
+                .flatMap(Processor::storedCheckpoint)
+                .map(stored -> stored.withRequestMillis(requestMillis()));
+    }
+
     public Optional<RangeState> frozenCopy() {
         return phase == Phase.CLOSED ? Optional.of(processor().state()) : Optional.empty();
     }
@@ -288,15 +297,28 @@ public final class HeldRange implements Participant {
 
     /**
      * A record that is skipped by force gives no time, and nor does one that hangs as its time is read. Either could otherwise stop every
-     * range of its partition as they read past it.
+     * range of its partition as they read past it. One that is only paused holds the range, since kills must not decide the watermark.
      */
     private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
         int partition = grant.range().partition();
         Skips skips = workshop.skips();
-        return (records, index) ->
-                !skips.isEmpty() && skips.forbidsTime(workshop.stages().siteOf(partition, records.offsets()[index]))
+        return new BoundedLateness.Timestamps() {
+            @Override
+            public long of(Records records, int index) {
+                return !skips.isEmpty() && skips.forbidsTime(siteOf(records, index))
                         ? WatermarkRule.NONE
                         : workshop.running().timeOf(timestamps, partition, records, index);
+            }
+
+            @Override
+            public boolean isPaused(Records records, int index) {
+                return !skips.isEmpty() && skips.pausesTime(siteOf(records, index));
+            }
+        };
+    }
+
+    private CallSite siteOf(Records records, int index) {
+        return workshop.stages().siteOf(grant.range().partition(), records.offsets()[index]);
     }
 
     private void releaseIfSucceeded() {
@@ -312,7 +334,7 @@ public final class HeldRange implements Participant {
             processor().stop();
             processor().state().freeze();
             workshop.inputs().close(input);
-            leavesRequestsOpen = staysHere();
+            leavesRequestsOpen = staysHere() || endsWithItsTerm();
             if (leavesRequestsOpen) {
                 onRequestsEnded();
             } else {
@@ -327,6 +349,14 @@ public final class HeldRange implements Participant {
         return !grant.successors().isEmpty()
                 && grant.successors().stream()
                         .allMatch(successor -> successor.address().equals(here));
+    }
+
+    /**
+     * The journal is being replaced, and a request is open. No restart could end a wait for it without repeating results, so the next
+     * owner waits for it, as after a fence.
+     */
+    private boolean endsWithItsTerm() {
+        return grant.successors().isEmpty() && workshop.services().hasOpen(grant.range());
     }
 
     private void onRequestsEnded() {

@@ -91,6 +91,13 @@ public final class Skips {
                 || ordersFor(site).anyMatch(applied -> ((Remedy.SkipRecord) applied.remedy()).force());
     }
 
+    /** Whether nothing but a pause, which ends by itself, keeps a record's time from being read. */
+    boolean pausesTime(CallSite site) {
+        return forbidsTime(site)
+                && find(site).isEmpty()
+                && hungCalls.stream().filter(call -> call.site().equals(site)).allMatch(HungCall::isPause);
+    }
+
     /** The latest order counts, since a record that the dead-letter topic cannot take may then be dropped. */
     Optional<Remedy.SkipRecord> find(CallSite site) {
         return ordersFor(site)

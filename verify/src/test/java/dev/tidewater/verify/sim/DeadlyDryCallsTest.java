@@ -1,0 +1,159 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.worker.CallWatch;
+import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.engine.worker.call.CallTrace;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two workers share a partition, so both run the function on a record that would move its watermark. */
+class DeadlyDryCallsTest extends StagedCounts {
+    private static final String LATE = "late";
+    private static final String EVE = "eve";
+    private static final int KEYS = 20;
+
+    /** What the function does for Eve, before it uses its context. */
+    private final AtomicReference<Runnable> fate;
+
+    private final Map<String, ByteBuffer> traces = new HashMap<>();
+    private int restarts;
+
+    DeadlyDryCallsTest() {
+        AtomicReference<Runnable> evesFate = new AtomicReference<>(() -> {});
+        super(Job.reading(INPUT, Codecs.STRING, Codecs.LONG)
+                .eventTime(EventTime.of(Long::longValue, Duration.ZERO).lateTo(LATE))
+                .deadLetters(REJECTS)
+                .writing(COUNTS)
+                .process((key, millis, context) -> {
+                    if (key.equals(EVE)) {
+                        evesFate.get().run();
+                    }
+                    context.emit(COUNTS, key, millis);
+                }));
+        this.fate = evesFate;
+    }
+
+    @BeforeEach
+    void shareThePartition() {
+        cluster.onWorkerStart(this::watch);
+        startOneWorker();
+        cluster.ensureWorkers(2);
+        pass(10);
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        pass(20);
+        assertThat(operator.status().orElseThrow().workers())
+                .hasSize(2)
+                .allMatch(worker -> !worker.ranges().isEmpty());
+        send("ann", -10_000);
+        pass(2);
+    }
+
+    @Test
+    void aFunctionThatHangsBeforeItUsesItsContextCostsOneRestart() {
+        fate.set(() -> {
+            throw new SimLoop.Hang();
+        });
+
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+
+        assertThat(problems()).anyMatch(problem -> problem.contains("hung on the record at offset 1"));
+        assertThat(counts().size()).as("the other range goes on").isBetween(2, KEYS);
+        assertThat(restarts).isBetween(1, 2);
+        KnownBug.expectFailure("Y20", "but was: 2", () -> assertThat(restarts).isOne());
+    }
+
+    @Test
+    void killsOfBothWorkersInThatCallDoNotChangeWhichEventsAreLate() {
+        fate.set(() -> {
+            if (restarts < 2) {
+                vanish();
+            }
+        });
+
+        sendEvesRecordAndOlderOnes();
+        pass(120);
+
+        assertThat(restarts).isEqualTo(2);
+        assertThat(only(LATE).extent().end()).as("late events").isEqualTo(KEYS);
+        assertThat(counts()).hasSize(2);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aCallThatAlwaysEndsItsProcessThereIsNamedAndCanBeSkipped() {
+        fate.set(this::vanish);
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+        for (int second = 0; second < 60 && !problems().toString().contains("skip-record"); second++) {
+            pass(1);
+        }
+        assertThat(problems()).anyMatch(problem -> problem.contains("skip-record") && problem.contains("--offset 1"));
+
+        order(new Remedy.SkipRecord(CallSite.ofRecord(INPUT, new Partition(INPUT, 0), 1), true, false));
+        pass(60);
+
+        assertThat(counts()).hasSize(1 + KEYS);
+        assertThat(only(REJECTS).extent().end()).isOne();
+        assertThat(problems()).isEmpty();
+    }
+
+    private void sendEvesRecordAndOlderOnes() {
+        send(EVE, 0);
+        IntStream.range(0, KEYS).forEach(key -> send("k" + key, -5_000));
+    }
+
+    private void send(String key, long aheadMillis) {
+        long nowMillis = world.timeline().wallMillis();
+        Entry record = new Entry(Codecs.STRING.encode(key), Codecs.LONG.encode(nowMillis + aheadMillis), List.of());
+        only(INPUT).produce(List.of(record), nowMillis, 0);
+    }
+
+    /** As a kill does, which leaves no mark. */
+    private void vanish() {
+        cluster.workers().stream()
+                .filter(machine -> machine.host().equals(world.timeline().speaker()))
+                .forEach(this::restartSoon);
+        throw new SimLoop.Hang();
+    }
+
+    private void restartSoon(Machine machine) {
+        restarts++;
+        machine.kill();
+        world.timeline().after(Timeline.SECONDS, () -> cluster.boot(machine));
+    }
+
+    private void watch(Machine machine, Worker worker) {
+        worker.traceCallsIn(traces.computeIfAbsent(machine.host(), _ -> ByteBuffer.allocate(CallTrace.BYTES)));
+        lookLater(machine.loop(), worker.watchCalls(List::of, () -> restartSoon(machine)));
+    }
+
+    private void lookLater(SimLoop process, CallWatch watch) {
+        Runnable look = () -> {
+            watch.look(world.timeline().now());
+            lookLater(process, watch);
+        };
+        world.timeline().after(scenario.settings().heartbeatInterval().toNanos(), () -> process.runBeside(look));
+    }
+}
