@@ -93,6 +93,7 @@ public final class Assignments {
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.OfTails _,
+                    ControlEvent.OfRepeats _,
                     ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
                     ControlEvent.Concluded _,
@@ -159,6 +160,7 @@ public final class Assignments {
                         hungCallsFor(member, grants),
                         state.stop(),
                         fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
+                        state.provenance().trustIn(member.code()),
                         heldRecords);
                 Roster.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();

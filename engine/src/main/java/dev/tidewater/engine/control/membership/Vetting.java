@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.CodecPrint;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
 import java.util.ArrayList;
@@ -45,6 +46,9 @@ final class Vetting {
     /** The workers that go on asking, but cannot read the samples for their trial. */
     private final Map<String, Refusal> unreadable = new TreeMap<>();
 
+    /** The workers that have passed, but one of whose new outputs could not be found. */
+    private final Map<String, Refusal> lackingOutputs = new TreeMap<>();
+
     private long waitingUntilNanos = Long.MIN_VALUE;
 
     /** @param roots gives the checkpoints that the job's state is in, unless it cannot tell just now */
@@ -68,7 +72,7 @@ final class Vetting {
             join.unreadable().ifPresent(why -> unreadable.put(join.info().id(), new Refusal(why, context.nanos())));
             return false;
         }
-        return hasItsOutputs(join.code());
+        return hasItsOutputs(join.info().id(), join.code());
     }
 
     /** Must be asked again at the moment of admission, since other workers are admitted meanwhile. */
@@ -79,7 +83,8 @@ final class Vetting {
                         .map(why -> "it differs from the code that the job was created with: " + why))
                 .or(() -> state.oneOfEachSchema()
                         .filter(member -> !member.code().schema().equals(code.schema()))
-                        .flatMap(member -> conflict(code.schema(), member).stream())
+                        .flatMap(
+                                member -> conflict(code.schema(), member).or(() -> changedCodec(code, member)).stream())
                         .findFirst());
     }
 
@@ -100,6 +105,12 @@ final class Vetting {
                                 + " cannot join, since it cannot read the state that its code is to be tried on: "
                                 + failure.reason()
                                 + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint"));
+        lackingOutputs
+                .values()
+                .removeIf(lack ->
+                        !isNew(lack.reason()) || context.nanos() - lack.nanos() > context.failureTimeoutNanos());
+        lackingOutputs.forEach(
+                (id, lack) -> problems.add(JobStatus.awaitsOutput(id) + " " + lack.reason() + "; create it"));
         state.members().stream()
                 .filter(member -> member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
                 .forEach(
@@ -116,6 +127,17 @@ final class Vetting {
                 .filter(_ -> Compatibility.ofState(present, List.of(newcomer)).isPresent())
                 .or(() -> Compatibility.ofRecords(present, newcomer))
                 .or(() -> Compatibility.ofRecordsFrom(newcomer, present))
+                .map(why -> "it cannot work beside " + member.id() + ": " + why);
+    }
+
+    /** A spare has written nothing yet, but may be put to work at any time. */
+    private Optional<String> changedCodec(Code newcomer, Member member) {
+        if (state.provenance().isLatest(newcomer) || member.code().build().equals(newcomer.build())) {
+            return Optional.empty();
+        }
+        return CodecPrint.obstacle(
+                        newcomer.schema(),
+                        state.provenance().with(member.code()).writers())
                 .map(why -> "it cannot work beside " + member.id() + ": " + why);
     }
 
@@ -160,12 +182,14 @@ final class Vetting {
     }
 
     /** New code may write new topics, and their sizes are fixed from then on like those of the first. */
-    private boolean hasItsOutputs(Code code) {
+    private boolean hasItsOutputs(String worker, Code code) {
         List<String> missing = code.outputs().stream().filter(this::isNew).toList();
         for (String topic : missing) {
             context.ports().log().countPartitions(topic, result -> {
                 if (result instanceof Result.Ok<Integer>(Integer count) && isNew(topic)) {
                     context.decisions().decide(new ControlEvent.OutputAdded(new Layout.Topic(topic, count)));
+                } else if (result instanceof Result.Failed<Integer>) {
+                    lackingOutputs.put(worker, new Refusal(topic, context.nanos()));
                 }
             });
         }

@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.Trust;
 import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.time.BoundedLateness;
@@ -50,7 +51,14 @@ public final class Stages {
     /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
     private final SequencedSet<HeldRecord> heldRecords = new LinkedHashSet<>();
 
-    public Stages(Job job, Code code, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
+    public Stages(
+            Job job,
+            Code code,
+            Trust trust,
+            Layout layout,
+            Loop loop,
+            JobClock clock,
+            IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         this.clock = clock;
@@ -60,7 +68,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         for (Stage<?, ?> stage : job.stages()) {
-            undeclared.add(new UndeclaredStates(stage, code));
+            undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
             calls.add(new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
