@@ -31,3 +31,7 @@ If they do not fit the topic, or are over 10,000, or the record is over 20 MiB, 
 `LocalClusterBugsIT.aJobWithNoViewDoesNotTellAReaderToTryAgain` was an expected failure before its fix. So were `aRefusedUpgradeCreatesNoTopic` and `upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka`.
 
 `aDeadLetterKeepsItsRecordsHeaders` was one too, and `DeadLetterTest` has the limits.
+
+## Attacked
+Item 4 held on real processes, on `2aaed424`. The first reproduction's dead letter had its `trace-id`. One kept 9,000 headers, another kept 1.4 MB of them, and one with 11,000 said `headers-dropped=true`.
+A worker with a heap of 512 MB counted all of 3,000 compressed records that had 720 MB of headers. Of 300,000 letters whose headers were random bytes, none threw or outgrew its topic's limit. Letters from internal topics were not tried.

@@ -49,3 +49,4 @@ A third look reran the first reproductions on `2aaed424`. In the move and the sp
 - A job from a savepoint that carried a bound of five minutes made its first request at once.
 - A job whose nodes had all been down for ten minutes, with no request open, still waited 304 s for its first request. A new leader cannot know when the fence was, and the bound never falls. That costs only time.
 - By reading, the lease doubles only after two commits that each outlast it, so it stays under twice the slowest commit. It starts afresh in each term.
+- On real processes a worker got SIGTERM while a handler was stuck in native code. Its range stood still, `status` named the handler, and the worker exited undrained when `--drain-timeout` had passed, after three minutes.
