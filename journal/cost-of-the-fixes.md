@@ -54,5 +54,16 @@ We have traced neither. The failover now [asks every output partition](bug-K12-l
 A second comparison, of `9d58f61` with `8f8842b8`, showed that the extra processor time was chance. While steady the old workers used 4.7, 5.2 and 2.8 cores, and the new 5.1, 2.2 and 4.0; a profile shows their warm-up still running then.
 In the grow they used 5.5, 4.0 and 3.8, against 6.0, 3.9 and 4.0. The longer failover is real: 454, 518 and 443 ms, against 1,041, 806 and 798. A rescale added 17 to 32 ms to p99 before, and 11 to 17 after.
 
+## Billing runs
+These read whole meters as they move, with skewed traffic, which is where [calls that no longer run ahead on old state](bug-K42-hang-on-old-state.md) would show. Every answer was right.
+
+    ./tidewater bench billing-run --import --traffic zipf --steady 10s --window 10s --tail 2s --control 0s --bill 500
+
+| | `6bfbb9f` | `1e2fa92` |
+| --- | --- | --- |
+| p99 added by the worse rescale, ms | 37, 25, 60 | 39, 35, 30 |
+| steady p99, ms | 43, 44, 41 | 42, 47, 46 |
+| longest wait in the first seconds, from a cold cache, ms | 423, 465, 586 | 555, 626, 788 |
+
 ## Not measured
-We have not measured throughput, billing runs, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.
+We have not measured throughput, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.
