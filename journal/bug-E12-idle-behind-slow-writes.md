@@ -15,7 +15,7 @@ This is read from the record and the code, since nothing logs a check that passe
 Three seconds after their last records the two partitions asked for the first time, just as a slow write ended.
 
 ## Fix
-`FollowerWatch` times the topic's replication five times a second, for as long as any of its partitions is quiet and could go idle. A wait of over a second begins the wait for idleness again, for all of the topic's partitions.
+`FollowerWatch` times the topic's replication five times a second, for as long as any of its partitions is quiet and could go idle. A wait of over a second [sets the wait for idleness back](bug-Q22-faltering-follower-stops-idleness.md), for all of the topic's partitions.
 A shorter one keeps the idle watermark back by ten times its length, for ten seconds, since a sender can have six requests in a row. So a cluster whose followers are always somewhat slow still has idle watermarks, only later ones.
 
 It costs a worker with such a partition two more requests to each of the topic's leaders in each sample, and jobs without `idleAfter` nothing.
@@ -23,3 +23,9 @@ It bounds the wait in a connection. A sender that has built up a backlog of its 
 
 ## Test
 `TimeUnderFaultsTest.anEventThatWaitsBehindSlowWritesToAnotherPartitionIsNotLate` and `norIsOneThatWaitsBehindWritesOfUnderASecond` fail without the fix. `SlowFollowerIT.aWaitOfUnderASecondIsTimed` asks real brokers.
+
+## Attacked
+Seed 9602 was run again on `5997ebed`, through `storm`, `outage`, `cut-broker` and `clocks`, and passed. But no write in its `clocks` was slow this time, so that shows only that the fix does no harm there.
+In `cut-broker` the watch saw the followers stall, and no event was late. No worker logged that event time waits except during a fault.
+
+Two things broke in the simulator, and are mended: [Q21](bug-Q21-followers-unwatched-between-reads.md) and [Q22](bug-Q22-faltering-follower-stops-idleness.md).

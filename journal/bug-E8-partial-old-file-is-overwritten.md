@@ -16,3 +16,7 @@ What it cost: such a file is read once before the copy begins, and less is fetch
 
 ## Test
 `RunCopyTest.theGoodPartOfAnOldFileIsNotOverwrittenFromADamagedStore` was expected to fail, and passes. `twoCopiesThatAreDamagedInDifferentBlocksMakeAGoodOne` is new.
+
+## Attacked
+It was read, and ran in all the seeds of the attack on [Q8](bug-Q8-replica-under-a-running-worker.md), with their flipped bits and failing disks. Nothing broke.
+A block whose read fails only once counts as damaged, and is fetched.

@@ -16,3 +16,6 @@ What it cost: once a day, a range that deletes entries has no saved working set 
 
 ## Test
 `LineageTest.aDeletionAboveASavedWorkingSetIsMergedAwayAfterADay` was expected to fail, and passes.
+
+## Attacked
+With the day shortened to 0.7 s, 300 seeds of `LEDGER` and 150 of `ALARMS` dropped a working set for a merge about 200 times. No deleted entry came back, and every job came to rest.

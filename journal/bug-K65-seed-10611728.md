@@ -22,3 +22,7 @@ What it cost: while the cache is full, commits are written to the disk twice, an
 
 ## Test
 `WriteBacklogTest.aFullCacheDoesNotWaitForTheStore` writes ten times the cache with the store cut off. `LateSeedTest` may no longer fail. The planted bug `read-past-a-spill` drops spills too early.
+
+## Attacked
+`SpillTest` has the store down. A spill that is then overwritten holds its keys up, `status` says so, and the count is right once the store is back. So it is if the range is told to move, and its old owner dies.
+Spills also ran in 510 seeds in which ranges started from their ways back. Nothing broke.

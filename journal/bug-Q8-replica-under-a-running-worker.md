@@ -14,7 +14,7 @@ The journal now stays enough to rebuild every run that no leader has seen.
 
 - From the first change of its layers, a checkpoint has a **way back**: the last layers that a leader's listing has seen, and the spans that have been folded since. It passes through splits, joins and failovers, and the collector spares its runs and spans.
 - After each listing the leader tells a worker which of its checkpoints it has seen whole. Their ways back move up, or end.
-- If three listings in a row lack a newer run, and the range's owner has no copy, that owner restates the way back as its lineage and ends its term. The failover replays the journal, about two snapshots' worth at a time.
+- If three listings in a row lack a newer run, and the range's owner has it neither on its disk nor in its own store, that owner restates the way back as its lineage and ends its term. The failover replays the journal, about two snapshots' worth at a time.
   It does not if the way back has itself lost a run or been trimmed, since the stray run may still be copied back.
 
 Going back calls no function and publishes nothing again: the offset stays, and only the way to the same state changes.
@@ -28,7 +28,7 @@ No upload waits for a leader, so a job runs on without one, and no failover wait
 | let `TermCloser` follow each epoch from the recovery point, and go back if the store lacks a run | Built, and not kept. The recovery point moves on once a leader hears from the worker, every failover waited for the store, and the older runs were no roots. |
 | always restate only what a leader has seen | After an hour with no controller, an ordinary failover would replay an hour. |
 
-What it cost: the journal and replaced runs are kept for one `collection-interval` longer. A restatement grows by some 50 bytes for each range with a way back, and by the layers that merges have replaced.
+What it cost: the journal and replaced runs are kept for one `collection-interval` longer, and the journal for as long as the leader cannot list the right store. A restatement grows by some 50 bytes for each range with a way back, and by the layers that merges have replaced.
 Going back costs the worker's other ranges one failover. `Checkpoint` has one more field, and `LostRuns` two. An older build skips them, and is as it was.
 
 Two things also take a second fault. A journal that is lost or trimmed by hand takes the way back with it. And a fallback, which is for a lost journal, may name a stray run.
@@ -37,3 +37,14 @@ Two things also take a second fault. A journal that is lost or trimmed by hand t
 `StoredStateTest.aReplicaThatIsMountedUnderARunningWorkerCostsNoState` was expected to fail, and passes. Two tests beside it have forty snapshots go astray and a leader hear of them, and a journal that has been trimmed.
 `LineageTest` has the bound on spans, and late news of a listing. With a patch that made every new epoch start from its way back, 200 seeds of the ledger job gave right answers.
 In every simulated seed `TwinChecker` checks that the store and the journal have all that each way back needs.
+
+## Attacked
+- A leader whose listings are late sent a sound range back. That is [Q20](bug-Q20-late-listing-sends-a-range-back.md), and is mended.
+- A patch made every third epoch start from its way back, and held some of the leader's news back. 300 seeds of `LEDGER`, 150 of `ALARMS`, 100 of `SAVED_LEDGER` and 60 of `WORKING_SETS` passed, and went back over 3,000 times.
+  A first form of that patch also used ways back into a journal that had been replaced, and failed 18 seeds; the two that were traced had failed for that reason. The engine does not do so.
+- Another made sound owners end their terms and go back, 1,500 times in 560 seeds of `LEDGER`, `SAVED_LEDGER`, `REQUESTS` and `STOPPED_ALARMS`. No answer was wrong. 21 seeds of the first failed, since they allow no term to be fenced.
+- `WayBackTest` takes stray runs through deletions, rescales, a split and a join, and then loses every disk. The deleted state does not come back. It also shows that the journal is kept while the leader cannot list the store, and trimmed once it can.
+- On real processes, one job was killed and started five times, with an empty disk, on `8f8842b8` and this build in turn, once with ways back in its journal. Once the three runs that no leader had seen were deleted too, and the range went back. All 2,400 results were right.
+- Each test above fails if going back, the look at the journal, the bound on spans or the guard against late news is taken out.
+
+Going back into a journal that has lost its tail, and a fallback that names a stray run, were only read. Both block the range.

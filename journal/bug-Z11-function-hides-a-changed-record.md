@@ -11,7 +11,11 @@ The refusal was an ordinary exception, and passes through the job's function on 
 
 ## Fix
 It is now a `SharedRecordError`, which `catch (Exception e)` lets pass. A stand-in keeps a cause that is no fault of the event, which also holds for a wrapped failure of the JVM. It costs nothing.
-A function that catches `Throwable` and drops it still hides it.
+If a function catches even that, the flow throws it again once the function has ended.
 
 ## Test
 `SilentMistakesTest.norDoesAFunctionThatCatchesItsOwnFailuresHideThat` fails in all three ways without the fix.
+
+## Attacked
+A function that caught `Throwable`, and skipped or rejected the record, still hid the refusal. That is mended, and the test has those two ways too, which failed before.
+The test no longer reaches the stand-in for a long message, so `JobFailureTest` does.

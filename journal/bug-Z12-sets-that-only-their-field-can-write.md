@@ -15,3 +15,6 @@ Every set that could be written before keeps its order, so no stored key changes
 
 ## Test
 `SilentMistakesTest.aSetWhoseElementsOnlyItsFieldCanWriteIsSortedToo` and `soIsOneWhoseElementsPointBackAtItsHolder` fail without the fix.
+
+## Attacked
+It was only read. Nothing was found.

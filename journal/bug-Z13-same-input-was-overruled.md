@@ -13,4 +13,7 @@ If no input has a new name or a contradicting id, `--fresh-input` counts for all
 Both options together are refused in that case. That refusal and K31's name the way on, which is to give each new topic a new name. It costs nothing else.
 
 ## Test
-`StoredStateTest.anInputThatIsVouchedForIsNotReadAgainBecauseAnotherIsSaidToBeFresh` has the counts 3, 4 and 5 for one new record without the fix. Its job has one input; none with two was run.
+`StoredStateTest.anInputThatIsVouchedForIsNotReadAgainBecauseAnotherIsSaidToBeFresh` has the counts 3, 4 and 5 for one new record without the fix.
+
+## Attacked
+`TwoInputsRestoreTest` has two inputs, and takes the way on that the refusal names. The old input goes on from its offset, and the renamed one is read from its start. Its stage must keep its name, with `named(...)`.

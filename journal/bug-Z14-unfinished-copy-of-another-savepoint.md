@@ -11,7 +11,11 @@ The note of an unfinished copy was looked for only under the savepoint that the 
 
 ## Fix
 It is looked for under every savepoint in the store, by the topic's id. That costs one listing for each input that is read afresh.
-Deleting a savepoint deletes its notes, as it always has, and so counts as consent. A savepoint in another store is not seen.
+A savepoint with such a note is deleted only by force. A savepoint in another store is not seen.
 
 ## Test
 `StopAtSavepointTest.anUnfinishedCopyIsRefusedWhicheverSavepointItWasMadeFor`. The job started without the fix.
+
+## Attacked
+Deleting the first savepoint took its note away with no word of it, and nothing then kept a job from the unfinished topic. `savepoint delete` now refuses, and names the note.
+`CatalogTest.aDeletionDoesNotTakeTheNoteOfAnUnfinishedCopyAwayInSilence` fails without that. Two stores were not tried.

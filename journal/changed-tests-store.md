@@ -19,3 +19,12 @@ These changed with Q5 and Q7, and have had no second reader yet.
 | --- | --- |
 | `SaveAndRestore` accepts a refusal that names a damaged run | Only for a run of that savepoint which the store has served damaged, and no more often than it has. Any other refusal is still a violation. |
 | `ImportTest.aSavepointThatHasVanishedIsGivenUpOnlyByForce` expects an error from the forced deletion | It still requires the tombstone. |
+
+These changed with Q8, E8, E9 and K65, and were read by somebody who had not changed them.
+
+| change | verdict |
+| --- | --- |
+| `TwinChecker` also checks each way back | Stricter. The old checks and the listener still get every checkpoint. |
+| `StoredStateTest`'s `copyBack` and `snapshotToAReplicaAndLoseTheDisk` | As strict. The old test takes the same steps. It now passes by going back too, so the new test with a trimmed journal is the one that shows that a run can be copied back. |
+| `LedgerSimulation` waits with `ProgressChecker.awaitWithoutStalls` | Stricter. It keeps the minute, and uses no dice, so it cannot fail only now and then. |
+| The tests of Q8, E8, E9 and K65 that were expected to fail | Each asserts at least what it did. |

@@ -14,6 +14,8 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ProcessFunction}. */
 final class Processing<K, V, R> implements Operator<K, V> {
@@ -52,11 +54,14 @@ final class Processing<K, V, R> implements Operator<K, V> {
 
     @Override
     public void accept(K key, V value, Context context) {
+        Out out = new Out(key, context);
         try {
-            function.process(key, value, own(context), result -> next.accept(key, result, context));
+            function.process(key, value, own(context), out);
         } catch (Exception e) {
+            out.repeatRefusal();
             throw unchecked(e);
         }
+        out.repeatRefusal();
     }
 
     @Override
@@ -65,11 +70,14 @@ final class Processing<K, V, R> implements Operator<K, V> {
             // It was set by an operator of this name that an upgrade has removed.
             return;
         }
+        Out out = new Out(key, context);
         try {
-            function.onTimer(key, timer, own(context), result -> next.accept(key, result, context));
+            function.onTimer(key, timer, own(context), out);
         } catch (Exception e) {
+            out.repeatRefusal();
             throw unchecked(e);
         }
+        out.repeatRefusal();
     }
 
     private RuntimeException unchecked(Exception e) {
@@ -78,6 +86,34 @@ final class Processing<K, V, R> implements Operator<K, V> {
 
     private Context own(Context context) {
         return othersStates.isEmpty() ? context : new OwnStateOnly(context);
+    }
+
+    /** Remembers a refusal of what comes after the function, which may catch and drop even that. */
+    private final class Out implements Consumer<R> {
+        private final K key;
+        private final Context context;
+        private @Nullable SharedRecordError refusal;
+
+        Out(K key, Context context) {
+            this.key = key;
+            this.context = context;
+        }
+
+        @Override
+        public void accept(R result) {
+            try {
+                next.accept(key, result, context);
+            } catch (SharedRecordError e) {
+                refusal = e;
+                throw e;
+            }
+        }
+
+        void repeatRefusal() {
+            if (refusal != null) {
+                throw refusal;
+            }
+        }
     }
 
     /** A function need not declare its state, so only its calls can show that it uses an operator's. */

@@ -13,7 +13,6 @@ import java.util.Deque;
  */
 final class FollowerWatch {
     private static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
-    private static final long WANTED_FOR_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A sender has five requests open and a sixth waiting, and a sample sees only the last part of a wait. */
@@ -26,9 +25,10 @@ final class FollowerWatch {
     private final String topic;
     private final Deque<Wait> waits = new ArrayDeque<>();
     private int partitions;
-    private long wantedNanos;
+    private long wantedUntilNanos;
     private boolean running;
     private long stalls;
+    private long stalledNanos;
     private String lastStall = "";
 
     FollowerWatch(Loop loop, Log log, String topic) {
@@ -37,10 +37,10 @@ final class FollowerWatch {
         this.topic = topic;
     }
 
-    /** It goes on for a second after each call. */
-    void keepUp(int partitions) {
+    /** It goes on until the next read is overdue. */
+    void keepUp(int partitions, long patienceNanos) {
         this.partitions = partitions;
-        wantedNanos = loop.nanos();
+        wantedUntilNanos = loop.nanos() + patienceNanos;
         if (!running) {
             running = true;
             sample();
@@ -50,6 +50,11 @@ final class FollowerWatch {
     /** How often a write has waited for so long that nothing bounds what is behind it. */
     long stalls() {
         return stalls;
+    }
+
+    /** A range that is opened later than this after a stall has nothing to wait for. */
+    boolean hasStalledWithin(long nanos) {
+        return stalls > 0 && loop.nanos() - stalledNanos <= nanos;
     }
 
     String lastStall() {
@@ -63,7 +68,7 @@ final class FollowerWatch {
     }
 
     private void sample() {
-        if (loop.nanos() - wantedNanos > WANTED_FOR_NANOS) {
+        if (loop.nanos() > wantedUntilNanos) {
             running = false;
             return;
         }
@@ -75,6 +80,7 @@ final class FollowerWatch {
                 }
                 case Result.Failed<Long> failed -> {
                     stalls++;
+                    stalledNanos = loop.nanos();
                     lastStall = failed.detail();
                 }
             }

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ final class IdlePartitions {
     void onAnswer(Result<?> read, List<InputQueue> queues, long roundNanos) {
         long nowNanos = loop.nanos();
         for (InputQueue queue : queues) {
-            if (read instanceof Result.Failed || nowNanos - queue.answeredNanos > SLOW_NANOS + 2 * roundNanos) {
+            if (read instanceof Result.Failed || nowNanos - queue.answeredNanos > patienceNanos(roundNanos)) {
                 queue.onInterruption(loop.jobNanos());
             }
             queue.answeredNanos = nowNanos;
@@ -51,14 +52,14 @@ final class IdlePartitions {
     }
 
     /** Is called after each read. The claims are taken before the question, so its answer is newer than their times. */
-    void confirm(Layout layout, int partition, List<InputQueue> queues) {
+    void confirm(Layout layout, int partition, List<InputQueue> queues, long roundNanos) {
         int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
         FollowerWatch watch =
                 watches.computeIfAbsent(layout.source(partition).topic(), topic -> new FollowerWatch(loop, log, topic));
         if (queues.stream().anyMatch(InputQueue::isGoingIdle)) {
-            watch.keepUp(partitions);
+            watch.keepUp(partitions, patienceNanos(roundNanos));
         }
-        queues.forEach(queue -> heed(watch, queue));
+        queues.forEach(queue -> heed(watch, queue, roundNanos));
         if (asking.get(partition)) {
             return;
         }
@@ -84,13 +85,19 @@ final class IdlePartitions {
         });
     }
 
-    private void heed(FollowerWatch watch, InputQueue queue) {
-        if (queue.stallsHeeded != watch.stalls()) {
-            queue.stallsHeeded = watch.stalls();
+    /** A longer time between two answers is an interruption. */
+    private static long patienceNanos(long roundNanos) {
+        return SLOW_NANOS + 2 * roundNanos;
+    }
+
+    private void heed(FollowerWatch watch, InputQueue queue, long roundNanos) {
+        boolean isNews = queue.stallsHeeded != watch.stalls();
+        queue.stallsHeeded = watch.stalls();
+        if (isNews && watch.hasStalledWithin(patienceNanos(roundNanos) + BoundedLateness.RECONNECT_NANOS)) {
             if (queue.isGoingIdle()) {
                 queue.idleProblem = describeWait(watch.lastStall());
             }
-            queue.onInterruption(loop.jobNanos());
+            queue.onSlowWrite(loop.jobNanos());
         }
     }
 

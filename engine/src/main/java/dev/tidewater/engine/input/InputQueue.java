@@ -436,6 +436,14 @@ public final class InputQueue {
         return rule != null && rule.isGoingIdle();
     }
 
+    /** See {@link WatermarkRule#onSlowWrite}. */
+    void onSlowWrite(long jobNanos) {
+        idleWatermark = WatermarkRule.NONE;
+        if (rule != null) {
+            rule.onSlowWrite(jobNanos);
+        }
+    }
+
     /** See {@link WatermarkRule#onInterruption}. */
     void onInterruption(long jobNanos) {
         idleWatermark = WatermarkRule.NONE;

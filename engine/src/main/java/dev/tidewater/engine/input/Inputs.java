@@ -394,7 +394,7 @@ public final class Inputs {
                         checkEnd(queue);
                     }
                 }
-                idlePartitions.confirm(layout, partition, open);
+                idlePartitions.confirm(layout, partition, open, roundNanos.getAsLong());
             }
             case Result.Failed<Records> failed ->
                 open.stream()

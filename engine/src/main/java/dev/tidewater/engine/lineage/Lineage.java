@@ -157,11 +157,17 @@ public final class Lineage {
         return !goesBack && wayBack.onSeen(checkpoint, layers);
     }
 
+    /** Those of these runs that it needs, and that the disk does not have. */
+    public List<Run> lackedOf(List<Run> lost) {
+        return readableState.stream()
+                .filter(layer -> lost.contains(layer.run()) && !shelf.files().isLocal(layer))
+                .map(Layer::run)
+                .toList();
+    }
+
     /** Whether it lacks one of these runs, and has a way back that needs none of them. */
     public boolean needsWayBack(List<Run> lost) {
-        return readableState.stream()
-                        .anyMatch(layer ->
-                                lost.contains(layer.run()) && !shelf.files().isLocal(layer))
+        return !lackedOf(lost).isEmpty()
                 && wayBack.find(layers)
                         .filter(way ->
                                 way.seenLayers(layers).stream().map(Layer::run).noneMatch(lost::contains))

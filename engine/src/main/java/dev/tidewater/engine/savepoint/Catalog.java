@@ -41,9 +41,15 @@ public final class Catalog {
     /**
      * @param problem why it cannot be used, unless it is complete
      * @param usedBy the instances of the jobs that still read its runs
+     * @param unfinishedCopy the name of a note that {@link #beginCopy} has left
      */
     public record Entry(
-            SavepointId id, Condition condition, Optional<Savepoint> manifest, String problem, List<String> usedBy) {}
+            SavepointId id,
+            Condition condition,
+            Optional<Savepoint> manifest,
+            String problem,
+            List<String> usedBy,
+            Optional<String> unfinishedCopy) {}
 
     /** Outside the savepoints' prefix, so that no build lists it as one. */
     private static final String TOMBSTONE = "deleted-savepoint.";
@@ -237,6 +243,14 @@ public final class Catalog {
         if (!force && !entry.usedBy().isEmpty()) {
             return Optional.of(inUse(id, entry.usedBy()));
         }
+        if (!force
+                && entry.condition() != Condition.DELETING
+                && entry.unfinishedCopy().isPresent()) {
+            return Optional.of("a copy of the unread records of savepoint " + id
+                    + " has failed, or still runs. Only its note keeps a job from starting on that topic from another savepoint."
+                    + " Delete the unfinished topic, and then the object "
+                    + entry.unfinishedCopy().get() + " from the store");
+        }
         String mark = id.prefix() + DELETING;
         put(mark, new byte[1]);
         List<String> names = store.list(id.prefix());
@@ -301,6 +315,8 @@ public final class Catalog {
     private Entry entryOf(SavepointId id, Map<String, Long> objects) throws IOException {
         Set<String> names = objects.keySet();
         List<String> usedBy = claimsAmong(id, names);
+        Optional<String> copy =
+                names.stream().filter(name -> name.endsWith(COPYING)).findFirst();
         String subject = "savepoint " + id;
         // A request to detach, or a note whose upload timed out, may land after the deletion.
         boolean hasLateMark = asksToDetach(id, names)
@@ -308,10 +324,10 @@ public final class Catalog {
                         .anyMatch(name ->
                                 name.endsWith(HEIR) || DAMAGE.matcher(name).matches());
         if (names.contains(id.prefix() + DELETING) || (hasLateMark && !names.contains(id.prefix() + MANIFEST))) {
-            return new Entry(id, Condition.DELETING, Optional.empty(), subject + " is being deleted", usedBy);
+            return new Entry(id, Condition.DELETING, Optional.empty(), subject + " is being deleted", usedBy, copy);
         }
         if (!names.contains(id.prefix() + MANIFEST)) {
-            return new Entry(id, Condition.INCOMPLETE, Optional.empty(), subject + " is not complete", usedBy);
+            return new Entry(id, Condition.INCOMPLETE, Optional.empty(), subject + " is not complete", usedBy, copy);
         }
         try {
             Savepoint savepoint = readManifest(id.prefix() + MANIFEST);
@@ -325,10 +341,10 @@ public final class Catalog {
                         .orElse("");
             }
             Condition condition = problem.isEmpty() ? Condition.COMPLETE : Condition.UNREADABLE;
-            return new Entry(id, condition, Optional.of(savepoint), problem, usedBy);
+            return new Entry(id, condition, Optional.of(savepoint), problem, usedBy, copy);
         } catch (MalformedException e) {
             String problem = subject + " cannot be read: " + e.getMessage();
-            return new Entry(id, Condition.UNREADABLE, Optional.empty(), problem, usedBy);
+            return new Entry(id, Condition.UNREADABLE, Optional.empty(), problem, usedBy, copy);
         }
     }
 

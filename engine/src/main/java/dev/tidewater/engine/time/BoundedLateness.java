@@ -19,7 +19,7 @@ public final class BoundedLateness implements WatermarkRule {
     private static final long IDLE_STEP_MILLIS = 100;
 
     /** After an outage, senders get this long to come back. librdkafka pauses for up to 12 s between attempts. */
-    private static final long RECONNECT_NANOS = Duration.ofSeconds(20).toNanos();
+    public static final long RECONNECT_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** A watermark that was this near the time of day when its range moved shows that no outage came just before. */
     private static final long FRESH_MILLIS = 3_000;
@@ -126,6 +126,18 @@ public final class BoundedLateness implements WatermarkRule {
     @Override
     public void onInterruption(long nanos) {
         quiet = false;
+        interrupted = true;
+        interruptedNanos = nanos;
+    }
+
+    /** If the whole wait began again, a long timeout would never end on a cluster where some follower falters now and then. */
+    @Override
+    public void onSlowWrite(long nanos) {
+        Duration timeout = time.idleTimeout();
+        if (timeout != null) {
+            long quietNanos = Math.min(nanos - quietSinceNanos, TimeUnit.NANOSECONDS.convert(timeout));
+            quietSinceNanos = nanos - Math.max(0, quietNanos - RECONNECT_NANOS);
+        }
         interrupted = true;
         interruptedNanos = nanos;
     }

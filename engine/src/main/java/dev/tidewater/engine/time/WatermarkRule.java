@@ -32,6 +32,9 @@ public interface WatermarkRule {
     /** Says that until now the partition may have been out of its senders' reach, so its quiet so far proves nothing. */
     default void onInterruption(long nanos) {}
 
+    /** Says that a write to its topic has just waited for another second or so, and others may have waited behind that. */
+    default void onSlowWrite(long nanos) {}
+
     /** Why the watermark does not follow the records. */
     default Optional<String> problem() {
         return Optional.empty();

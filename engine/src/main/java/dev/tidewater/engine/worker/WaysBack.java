@@ -3,7 +3,11 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.migration.JournalReplay;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.worker.committing.Committer;
@@ -12,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +30,7 @@ final class WaysBack {
     /** A worker that has a copy of the run uploads it at the first. */
     private static final int NOTICES_UNTIL_GOING_BACK = 3;
 
+    private final Ports ports;
     private final Committer committer;
     private final JournalReplay replay;
     private final Map<Epoch, HeldRange> ranges;
@@ -32,9 +38,10 @@ final class WaysBack {
     private final Map<Epoch, Integer> notices = new HashMap<>();
     private boolean ending;
 
-    WaysBack(Committer committer, JournalReplay replay, Map<Epoch, HeldRange> ranges, Runnable endTerm) {
+    WaysBack(Facilities facilities, Committer committer, Map<Epoch, HeldRange> ranges, Runnable endTerm) {
+        this.ports = facilities.ports();
         this.committer = committer;
-        this.replay = replay;
+        this.replay = facilities.replay();
         this.ranges = ranges;
         this.endTerm = endTerm;
     }
@@ -49,13 +56,36 @@ final class WaysBack {
         notices.keySet().retainAll(listing.strayed());
         for (Epoch epoch : listing.strayed()) {
             if (notices.merge(epoch, 1, Integer::sum) >= NOTICES_UNTIL_GOING_BACK && mayEnd) {
-                // Going back gives up the lost run, so it must be sure to succeed.
                 findNeedy(epoch, listing.runs())
-                        .ifPresent(needy -> replay.ifKept(
-                                needy.spansOfWayBack(),
-                                () -> findNeedy(epoch, listing.runs()).ifPresent(lineage -> goBack(epoch, lineage))));
+                        .ifPresent(needy -> ifAnyIsLostHereToo(
+                                needy.lackedOf(listing.runs()), () -> goBackIfKept(epoch, listing.runs())));
             }
         }
+    }
+
+    /** It may be the leader that has a replica, or a late listing. A range that can fetch its runs needs no way back. */
+    private void ifAnyIsLostHereToo(List<Run> runs, Runnable action) {
+        Tasks.Task<Boolean> task = () -> {
+            for (Run run : runs) {
+                if (!ports.store().size(run.name()).equals(OptionalLong.of(run.size()))) {
+                    return true;
+                }
+            }
+            return false;
+        };
+        ports.tasks().submit(Tasks.Kind.RECOVERY, task, result -> {
+            if (result.equals(Result.ok(true))) {
+                action.run();
+            }
+        });
+    }
+
+    /** Going back gives up the lost run, so it must be sure to succeed. */
+    private void goBackIfKept(Epoch epoch, List<Run> lost) {
+        findNeedy(epoch, lost)
+                .ifPresent(needy -> replay.ifKept(
+                        needy.spansOfWayBack(),
+                        () -> findNeedy(epoch, lost).ifPresent(lineage -> goBack(epoch, lineage))));
     }
 
     private Optional<Lineage> findNeedy(Epoch epoch, List<Run> lost) {

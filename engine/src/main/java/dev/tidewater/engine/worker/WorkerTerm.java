@@ -172,7 +172,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.partCopies = new PartCopies(facilities);
         this.waiver = new JournalWaiver(committer, ranges.values());
         this.repairs = new Repairs(facilities, leftovers, committer::restatement);
-        this.waysBack = new WaysBack(committer, facilities.replay(), ranges, () -> end(Ending.FENCED));
+        this.waysBack = new WaysBack(facilities, committer, ranges, () -> end(Ending.FENCED));
         this.scrubber = new Scrubber(
                 facilities,
                 committer::restatement,

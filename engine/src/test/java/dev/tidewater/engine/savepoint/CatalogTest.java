@@ -14,6 +14,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
@@ -130,6 +131,21 @@ class CatalogTest {
             assertThat(catalog.delete(entry(), false)).isEmpty();
             assertThat(store.objects).containsOnlyKeys(TOMBSTONE);
         }
+    }
+
+    @Test
+    void aDeletionDoesNotTakeTheNoteOfAnUnfinishedCopyAwayInSilence() throws IOException {
+        TopicId target = new TopicId(1, 2);
+        publish();
+        catalog.beginCopy(ID, target);
+        String note = catalog.findUnfinishedCopy(target).orElseThrow();
+
+        assertThat(catalog.delete(entry(), false)).get().asString().contains("has failed, or still runs", note);
+        assertThat(entry().condition()).isEqualTo(Condition.COMPLETE);
+        assertThat(catalog.findUnfinishedCopy(target)).contains(note);
+
+        store.objects.remove(note);
+        assertThat(catalog.delete(entry(), false)).isEmpty();
     }
 
     @Test

@@ -325,7 +325,7 @@ class SilentMistakesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"skips it", "rejects it", "wraps it at length"})
+    @ValueSource(strings = {"skips it", "rejects it", "wraps it at length", "skips anything", "rejects anything"})
     void norDoesAFunctionThatCatchesItsOwnFailuresHideThat(String how) {
         Rig rig = new Rig(Disruption.NONE, pipeline -> {
             Flow<String, Bill> bills = pipeline.from(
@@ -346,6 +346,16 @@ class SilentMistakesTest {
                 emit.run();
             } catch (Throwable e) {
                 throw new IllegalStateException("cannot bill " + "x".repeat(5_000), e);
+            }
+            return;
+        }
+        if (how.endsWith("anything")) {
+            try {
+                emit.run();
+            } catch (Throwable e) {
+                if (how.startsWith("rejects")) {
+                    throw new BadRecordException("it cannot be billed");
+                }
             }
             return;
         }

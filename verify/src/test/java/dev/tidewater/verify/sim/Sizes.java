@@ -24,6 +24,23 @@ final class Sizes {
                 usual.callTimeout());
     }
 
+    static Settings transferring(long bytesPerSecond) {
+        Settings usual = Settings.DEFAULTS;
+        return new Settings(
+                usual.commitInterval(),
+                usual.commitBytes(),
+                usual.cacheBytes(),
+                usual.snapshotJournalBytes(),
+                usual.snapshotAge(),
+                usual.blockBytes(),
+                usual.transferChunkBytes(),
+                bytesPerSecond,
+                usual.moveDeadline(),
+                usual.failureTimeout(),
+                usual.collectionInterval(),
+                usual.callTimeout());
+    }
+
     static Settings timed(Duration commitInterval, Duration failureTimeout) {
         Settings usual = Settings.DEFAULTS;
         return new Settings(

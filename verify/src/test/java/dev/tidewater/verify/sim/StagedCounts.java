@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -38,7 +39,7 @@ abstract class StagedCounts {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
     private static final ValueSpec<byte[]> BLOB = new ValueSpec<>("blob", Codecs.BYTES);
 
-    final Scenario scenario = Scenario.ofFleet(1);
+    final Scenario scenario;
     final World world = World.create(new Dice(1).fork());
     final Cluster cluster;
     final Operator operator;
@@ -47,7 +48,16 @@ abstract class StagedCounts {
         this(counting());
     }
 
+    StagedCounts(Settings settings) {
+        this(counting(), settings);
+    }
+
     StagedCounts(Job job) {
+        this(job, Settings.DEFAULTS);
+    }
+
+    private StagedCounts(Job job, Settings settings) {
+        scenario = Scenario.ofFleet(1, settings);
         cluster = new Cluster(world, scenario, _ -> job);
         operator = new Operator(world, scenario, cluster, Optional::empty);
     }

@@ -27,6 +27,7 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -57,7 +58,7 @@ class TimeUnderFaultsTest {
     private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
     private static final ValueSpec<Boolean> SEEN = new ValueSpec<>("seen", Codecs.BOOLEAN);
 
-    private final Scenario scenario = Scenario.ofFleet(2);
+    private Scenario scenario = Scenario.ofFleet(2);
     private final World world = World.create(new Dice(1).fork());
     private final List<String> published = new ArrayList<>();
     private Cluster cluster;
@@ -175,31 +176,82 @@ class TimeUnderFaultsTest {
         assertThat(published).as("once writes are quick again").endsWith("late ann");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void norIsOneThatWaitsBehindASlowWriteBetweenTwoReads(int phaseSeconds) {
+        scenario = Scenario.ofFleet(2, Sizes.timed(Duration.ofSeconds(5), Settings.DEFAULTS.failureTimeout()));
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(3))), 0);
+        runSeconds(60 + phaseSeconds);
+
+        long sentMillis = now();
+        writeBesideAnn(3_000);
+        runSeconds(1);
+        send("ann", sentMillis);
+        runSeconds(20);
+
+        assertThat(published.stream().filter(it -> it.endsWith("ann"))).containsExactly("out ann");
+    }
+
+    @Test
+    void aRangeThatMovesDoesNotWaitForASlowWriteOfLongAgo() {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(3))), 0);
+        runSeconds(30);
+        writeBesideAnn(3_000);
+        runSeconds(60);
+
+        operator.client().command(new Command.Split(Optional.of("p" + scenario.partitionOf("ann"))), _ -> {});
+        runSeconds(12);
+        send("ann", now() - 5_000);
+        runSeconds(2);
+
+        assertThat(published).contains("late ann");
+    }
+
+    @Test
+    void aFollowerThatFaltersNowAndThenDoesNotKeepAPartitionFromGoingIdle() {
+        start(() -> timed(byField().idleAfter(Duration.ofMinutes(2))), 0);
+        long startMillis = now();
+        for (int i = 0; i < 3; i++) {
+            runSeconds(90);
+            writeBesideAnn(1_500);
+        }
+
+        send("ann", startMillis + 60_000);
+        runSeconds(2);
+
+        assertThat(published).contains("late ann");
+    }
+
     private void sendAnnBehindWritesThatTake(List<Long> millis, long gapMillis) {
         start(() -> timed(byField().idleAfter(Duration.ofSeconds(3))), 0);
-        String other = IntStream.range(0, 100)
-                .mapToObj(i -> "key" + i)
-                .filter(key -> scenario.partitionOf(key) != scenario.partitionOf("ann"))
-                .findFirst()
-                .orElseThrow();
         long sentMillis = now();
         send("ann", sentMillis);
         world.timeline().runFor(300 * Timeline.MILLIS);
 
         for (long waitMillis : millis) {
-            List<Runnable> mends = IntStream.range(0, 3)
-                    .mapToObj(i -> cluster.kafka().broker(i).stallReplication())
-                    .toList();
-            cluster.kafka()
-                    .partitions("in")
-                    .get(scenario.partitionOf(other))
-                    .writeStray(new Entry(Codecs.STRING.encode(other), Codecs.LONG.encode(now()), List.of()));
-            world.timeline().runFor(waitMillis * Timeline.MILLIS);
-            mends.forEach(Runnable::run);
+            writeBesideAnn(waitMillis);
             world.timeline().runFor(gapMillis * Timeline.MILLIS);
         }
         send("ann", sentMillis);
         runSeconds(20);
+    }
+
+    /** Writes to the other partition, whose followers take so long. */
+    private void writeBesideAnn(long waitMillis) {
+        String other = IntStream.range(0, 100)
+                .mapToObj(i -> "key" + i)
+                .filter(key -> scenario.partitionOf(key) != scenario.partitionOf("ann"))
+                .findFirst()
+                .orElseThrow();
+        List<Runnable> mends = IntStream.range(0, 3)
+                .mapToObj(i -> cluster.kafka().broker(i).stallReplication())
+                .toList();
+        cluster.kafka()
+                .partitions("in")
+                .get(scenario.partitionOf(other))
+                .writeStray(new Entry(Codecs.STRING.encode(other), Codecs.LONG.encode(now()), List.of()));
+        world.timeline().runFor(waitMillis * Timeline.MILLIS);
+        mends.forEach(Runnable::run);
     }
 
     @Test
