@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.LocalCluster;
@@ -128,6 +129,9 @@ class SavepointsIT {
                 .contains("nothing was changed", "reads the state 'count' as 'count/3', but it is stored as 'count/1'");
         assertThat(cluster.runCold("upgrade", "--jar", jarOf(Shop.Careless.class))
                         .failsInOneLine())
+                .contains("nothing was changed", "hand-written codec that has changed");
+        assertThat(cluster.runCold("upgrade", "--jar", jarOf(Shop.Careless.class), "--same-fields=count")
+                        .failsInOneLine())
                 .contains("nothing was changed", "cannot decode a stored sample of the state 'count'");
 
         assertThat(cluster.status().plan().number()).isEqualTo(before.plan().number());
@@ -148,6 +152,14 @@ class SavepointsIT {
         assertThat(after.workers()).extracting(Status.Worker::pid).hasSize(2).doesNotContainAnyElementsOf(oldPids);
         assertThat(after.history()).extracting(PastPlan::reason).doesNotContain("failover");
         awaitSales("sales", Map.of());
+
+        // The first version cannot read the second's format, so this is the only way back.
+        RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(cluster.directory()).job());
+        List<SavepointInfo> taken = savepoints.list().stream()
+                .filter(info -> info.label().equals("before an upgrade"))
+                .toList();
+        assertThat(taken).singleElement().matches(SavepointInfo::isComplete);
+        savepoints.delete(taken.getFirst().id(), false);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -45,7 +46,7 @@ final class OutputQueue {
     private static final int MOST_UNEXPLAINED_REFUSALS = 3;
 
     private static final Set<Result.Fault> MAY_PASS =
-            EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.NOT_SENT, Result.Fault.RECREATED);
+            EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.NOT_SENT, Result.Fault.RECREATED, Result.Fault.OUTDATED);
 
     private record Request(BatchSizer.Sized sized, Evidence evidence) {
         OutputBacklog.Batch batch() {
@@ -74,6 +75,9 @@ final class OutputQueue {
 
     /** The records before this sequence may have been written by requests that were never answered. */
     private long unansweredThrough;
+
+    /** Copies of the records before this sequence are being watched for. */
+    private long watchedThrough;
 
     /** Where a fenced term's records end, if they are added a few at a time. */
     private long expectedEnd;
@@ -263,13 +267,14 @@ final class OutputQueue {
         long sentNanos = ports.loop().nanos();
         ports.log()
                 .publish(
-                        new Partition(partition.topic(), partition.index(), floor.topicId()),
+                        partitionOfFloor(),
                         producerId,
                         nextKafkaSequence(),
                         request.batch().count(),
                         request.batch().records(),
                         request.sized().compression(),
                         stampMillis,
+                        () -> ports.loop().nanos() - request.evidence().moment().nanos(),
                         result -> onAnswer(
                                 request, stampMillis, result, ports.loop().nanos() - sentNanos));
     }
@@ -281,7 +286,8 @@ final class OutputQueue {
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> onOutOfSequence(failed.detail());
             case Result.Failed<Position> failed
-            when failed.fault() == Result.Fault.RECREATED -> backoff.retry(failed.detail(), this::search);
+            when failed.fault() == Result.Fault.RECREATED || failed.fault() == Result.Fault.OUTDATED ->
+                backoff.retry(failed.detail(), this::search);
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.BATCH_REFUSED -> onRefused(request, failed.detail());
             case Result.Failed<Position> failed
@@ -332,7 +338,18 @@ final class OutputQueue {
         backlog.advanceBy(request.batch().count());
         Receipt.Batch last = new Receipt.Batch(producerId, (nextKafkaSequence() - 1) & Integer.MAX_VALUE);
         watch.receipts().add(new Receipt(partition, end, Optional.of(last)));
+        noteLateCopies(end);
         proceedOnLatestCommit();
+    }
+
+    /** Once the partition has all the records that an unanswered request may hold, a {@link RepeatWatch} looks for that request. */
+    private void noteLateCopies(Position end) {
+        long sentThrough =
+                unfenced.get().isPresent() ? unansweredThrough : Math.max(expectedEnd, backlog.endSequence());
+        if (sentThrough > watchedThrough && backlog.nextSequence() >= sentThrough) {
+            watchedThrough = sentThrough;
+            watch.copies().add(new LateCopy(partition, producerId, (nextKafkaSequence() - 1) & Integer.MAX_VALUE, end));
+        }
     }
 
     /**
@@ -394,6 +411,7 @@ final class OutputQueue {
             ports.witness().saw(wrapped ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
             backlog.advanceBy(ahead);
             watch.receipts().add(new Receipt(partition, trace.end(), Optional.empty()));
+            noteLateCopies(trace.end());
             doubt = Optional.empty();
         }
         if (ahead > 0 || trace.remembered()) {
@@ -401,6 +419,11 @@ final class OutputQueue {
         }
         if (!resumptions.isEmpty()) {
             resumeOnceQuiet(began);
+            return;
+        }
+        if (!trace.remembered() && trace.deletedOffsets() > 0 && hasOutlastedOneElection(trace.end())) {
+            floor = new Position(floor.topicId(), floor.offset(), trace.end().leaderEpoch());
+            search();
             return;
         }
         long maybeWritten = maybeWritten();
@@ -419,11 +442,30 @@ final class OutputQueue {
         }
     }
 
+    /**
+     * Whether the floor holds under the next leader epoch too, though it cannot be seen where that began. Every request went to the
+     * floor's leader. If that broker still leads, its log has not gone back. If another does, it has had none of them.
+     */
+    private boolean hasOutlastedOneElection(Position end) {
+        return isAlone()
+                && unansweredThrough > backlog.nextSequence()
+                && end.topicId().equals(floor.topicId())
+                && end.leaderEpoch() == floor.leaderEpoch() + 1
+                && ports.log().lastEpochPublishedTo(partitionOfFloor()) == floor.leaderEpoch();
+    }
+
+    private Partition partitionOfFloor() {
+        return new Partition(partition.topic(), partition.index(), floor.topicId());
+    }
+
     /** Nobody but this queue can have written for a term that is not fenced. */
+    private boolean isAlone() {
+        return unfenced.get().filter(latest -> !lifetime.isOver(latest)).isPresent();
+    }
+
     private long maybeWritten() {
-        Optional<Evidence> alone = unfenced.get().filter(latest -> !lifetime.isOver(latest));
         long end = Math.max(expectedEnd, backlog.endSequence());
-        return Math.max(0, (alone.isPresent() ? unansweredThrough : end) - backlog.nextSequence());
+        return Math.max(0, (isAlone() ? unansweredThrough : end) - backlog.nextSequence());
     }
 
     /** A queue that a commit may have called silent needs the check even with nothing to send, since that commit may bring more. */
