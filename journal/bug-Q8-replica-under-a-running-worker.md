@@ -41,7 +41,7 @@ In every simulated seed `TwinChecker` checks that the store and the journal have
 ## Attacked
 - A leader whose listings are late sent a sound range back. That is [Q20](bug-Q20-late-listing-sends-a-range-back.md), and is mended.
 - A patch made every third epoch start from its way back, and held some of the leader's news back. 300 seeds of `LEDGER`, 150 of `ALARMS`, 100 of `SAVED_LEDGER` and 60 of `WORKING_SETS` passed, and went back over 3,000 times.
-  A first form of that patch also used ways back into a journal that had been replaced, and failed 18 seeds; the two that were traced had failed for that reason. The engine does not do so.
+  A first form of that patch also used ways back into a journal that had been replaced, and failed 18 seeds, each of which had replaced its journal. The engine does not do so.
 - Another made sound owners end their terms and go back, 1,500 times in 560 seeds of `LEDGER`, `SAVED_LEDGER`, `REQUESTS` and `STOPPED_ALARMS`. No answer was wrong. 21 seeds of the first failed, since they allow no term to be fenced.
 - `WayBackTest` takes stray runs through deletions, rescales, a split and a join, and then loses every disk. The deleted state does not come back. It also shows that the journal is kept while the leader cannot list the store, and trimmed once it can.
 - On real processes, one job was killed and started five times, with an empty disk, on `8f8842b8` and this build in turn, once with ways back in its journal. Once the three runs that no leader had seen were deleted too, and the range went back. All 2,400 results were right.
