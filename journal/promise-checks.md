@@ -71,6 +71,7 @@ Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6
 | `504c9d45` | 9308 | `wrong-clock-at-start` | **Failed** PR36 and PR48: 125 calls saw state that had expired, which is what was then left of K3. No timer fired early. A second start of this seed, made by mistake, was ended after a minute. |
 | `047e970f` | 9321 | all, with a storm of 30 s | Passed, with 124,024 events and 43 faults, beside a full run of the tests. |
 | `5997ebed` | 9602 | `storm` of 30 s, `outage`, `cut-broker`, `clocks` | Passed, alone on three cores, with 34,203 events and 18 faults. This seed had shown [E12](bug-E12-idle-behind-slow-writes.md), but this time the brokers' clocks made no write slow. |
+| `3b868835` | 9602 | `clocks`, `cut-broker` | **Incomplete.** A broker's clock was put back by 600 s, and it refused about 700 of the check's events, since the job's inputs take no stamp that is over two minutes ahead. No promise was broken for the 21,180 that were acknowledged. The trial must allow for that limit. |
 | `504c9d45` | 9312 | `large-reads` | **Failed** PR26 in the same way as seed 9302. It was run to record the errors' text. |
 
 ## Runs of `tidewater chaos`
