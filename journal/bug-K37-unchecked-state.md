@@ -51,4 +51,4 @@ Any old undeclared `a.y` beside a declared `a.x` went unchecked. Now only the na
 A job from a savepoint of `8f8842b8` blocked on each undeclared state with a hand-written codec in turn, although it had `--same-fields STAGE:undeclared`. That word now covers codecs that were not recorded
 (`ChangedCodecTest.oneWordCoversTheUndeclaredStateWhoseCodecsWereNotRecordedButNoneThatHasChanged`). Both tests fail without their fixes.
 
-Hashing on the worker's loop held. Six undeclared states whose codecs call Jackson kept one call for over 2 s on crowded cores. That counted as a slow call, and no worker was fenced. A codec compiled by another `javac` was not tried.
+Hashing on the worker's loop held. Six undeclared states whose codecs call Jackson kept one call for over 2 s on crowded cores. That counted as a slow call, and no worker was fenced. One source gave the same hash with and without `-g`, and another for `javac` 17 or another `--release`, which is the cost named above.

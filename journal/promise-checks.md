@@ -73,6 +73,8 @@ Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6
 | `5997ebed` | 9602 | `storm` of 30 s, `outage`, `cut-broker`, `clocks` | Passed, alone on three cores, with 34,203 events and 18 faults. This seed had shown [E12](bug-E12-idle-behind-slow-writes.md), but this time the brokers' clocks made no write slow. |
 | `3b868835` | 9602 | `clocks`, `cut-broker` | **Incomplete.** A broker's clock was put back by 600 s, and it refused about 700 of the check's events, since the job's inputs take no stamp that is over two minutes ahead. No promise was broken for the 21,180 that were acknowledged. The trial must allow for that limit. |
 | `504c9d45` | 9312 | `large-reads` | **Failed** PR26 in the same way as seed 9302. It was run to record the errors' text. |
+| `07fb7e4e` | 9701 | `upgrade` | Passed, with 29,757 events and 12 faults, on three cores. |
+| with [X21](bug-X21-lone-new-worker-is-never-used.md) fixed | 9702 | `upgrade` | Passed, with 44,749 events and 9 faults, on three cores. The drain into the lone new worker was refused until a second joined. |
 | `2aaed424` | 9302 | `large-reads` | **Failed** PR26 in the same way, after the first fix of [E5](bug-E5-large-view-times-out.md), on three crowded cores. No answer was wrong. |
 
 ## Runs of `tidewater chaos`
