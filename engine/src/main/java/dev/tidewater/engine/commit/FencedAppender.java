@@ -155,11 +155,15 @@ public final class FencedAppender<T> {
         });
     }
 
-    /** A slow log is no silence, and a read for each record would make it twice as slow. */
+    /**
+     * It lasts until now, since a record may be held up for long after it was sent. A slow log is no silence, and a read for each
+     * record would make it twice as slow.
+     */
     private boolean hasBeenSilent() {
+        Moment now = Moment.now(ports.loop());
         return longSilence.isPresent()
                 && lastSent.filter(last ->
-                                sent.mayBeLaterThan(last, longSilence.get().toNanos() + 2 * usualFlightNanos))
+                                now.mayBeLaterThan(last, longSilence.get().toNanos() + 3 * usualFlightNanos))
                         .isPresent();
     }
 

@@ -15,6 +15,7 @@ import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.FailureDetector;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
+import dev.tidewater.engine.control.membership.TermCloser;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.control.remedies.HungCalls;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
@@ -305,7 +306,10 @@ final class Leader implements Exchange.Handler {
         // this one would publish that term's outputs a second time.
         decisions.whenDurable(() -> state.findMember(member.term())
                 .ifPresent(_ -> closingTerms.close(
-                        member, from, commits, (closings, fenceOffset) -> end(member, closings, fenceOffset))));
+                        member,
+                        from,
+                        new TermCloser.LastHeard(commits, roster.isSeenGone(member.term())),
+                        (closings, fenceOffset) -> end(member, closings, fenceOffset))));
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Remedy;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +37,9 @@ class LostTailsTest extends StagedCounts {
     private final List<Callable<?>> heldBatches = new ArrayList<>();
     private boolean holdsBatches;
     private long heldProducerId;
+    private final List<Callable<?>> heldAppends = new ArrayList<>();
+    private @Nullable Machine appendsHeldOf;
+    private long unseenRestarts;
 
     @BeforeEach
     void start() {
@@ -366,6 +372,129 @@ class LostTailsTest extends StagedCounts {
     }
 
     @Test
+    void aCommitThatWasSentInTimeAndLandsBehindSuchAFenceStopsTheWorkerToo() throws Exception {
+        Machine paused = workerBesideASpare();
+        cutFromTheControllers(paused);
+        List<Long> kept = commitAndHoldTheResult();
+        appendsHeldOf = paused;
+        send("key", "bad");
+        assertThat(world.timeline().runUntil(() -> !heldAppends.isEmpty(), Timeline.SECONDS))
+                .isTrue();
+        appendsHeldOf = null;
+        Runnable wake = paused.loop().pause();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(60);
+        assertRight(3);
+
+        wake.run();
+        heldAppends.getFirst().call();
+        pass(30);
+
+        assertThat(deadLetters()).hasSize(1);
+    }
+
+    @Test
+    void aLaterTermsCommitStopsTheWorkerOnceSuchAFenceHasBeenTrimmed() {
+        Machine paused = workerBesideASpare();
+        cutFromTheControllers(paused);
+        List<Long> kept = commitAndHoldTheResult();
+        Runnable wake = paused.loop().pause();
+        int own = IntStream.range(0, kept.size())
+                .filter(index -> journals().get(index).writtenEnd() > kept.get(index))
+                .findFirst()
+                .orElseThrow();
+        SimPartition journal = journals().get(own);
+        long afterTheFence = journal.writtenEnd();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(60);
+        assertThat(journal.writtenEnd()).isEqualTo(afterTheFence);
+        cluster.ensureWorkers(journals().size() + 1);
+        assertThat(world.timeline().runUntil(() -> journal.extent().end() > afterTheFence, 30 * Timeline.SECONDS))
+                .isTrue();
+        // As the controller does if the next term's recovery point lies there.
+        journal.trim(afterTheFence);
+
+        send("key", "bad");
+        wake.run();
+        pass(30);
+
+        assertThat(deadLetters()).hasSize(1);
+    }
+
+    @Test
+    void aLateResultIsReportedWhereABrokerCanLoseATailAndKeepItsLeaderEpoch() throws Exception {
+        unseenRestarts = 1;
+        Machine paused = workerBesideASpareUnderTappedControllers();
+        List<Long> kept = commitAndHoldTheResult();
+        Runnable wake = paused.loop().pause();
+        truncateJournals(kept);
+        pass(15);
+        assertRight(3);
+
+        wake.run();
+        heldBatches.getFirst().call();
+        pass(120);
+
+        assertRightOrUnhealthy(3);
+        assertReported(LOST_COMMITS_FOUND_LATE);
+    }
+
+    @Test
+    void aFailoverWaitsForAnOutputWhereABrokerCanLoseATailAndKeepItsLeaderEpoch() {
+        unseenRestarts = 1;
+        cluster.tap(this::holdingBatches);
+        cluster.controllers().forEach(Machine::losePower);
+        pass(4);
+        List<Long> kept = journals().stream().map(SimPartition::writtenEnd).toList();
+        count(1);
+        cluster.workers().forEach(Machine::losePower);
+        pass(2);
+        truncateJournals(kept);
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.machines().forEach(cluster::boot);
+        pass(30);
+        bringBack.run();
+        pass(30);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void aWorkerThatWasSeenToExitIsNotWaitedForOnceItsAddressHasGoneSilent() {
+        Machine killed = workerBesideASpareUnderTappedControllers();
+        Runnable bringBack = cluster.kafka().takeOffline(Cluster.TOPICS.journal());
+        killed.kill();
+        pass(1);
+        cutFromTheControllers(killed);
+        electInEveryJournal();
+        electInEveryJournal();
+        bringBack.run();
+
+        assertServedWithin(8);
+    }
+
+    @Test
+    void aNewLeaderDoesNotBeginTheWaitForAVanishedWorkerAgain() {
+        workerBesideASpare().losePower();
+        electInEveryJournal();
+        electInEveryJournal();
+        send("key", "count");
+        pass(15);
+        restart(cluster.controllers());
+        pass(15);
+        assertRight(2);
+        assertReported(AWAITED_BATCHES);
+
+        journals().forEach(SimPartition::age);
+        restart(cluster.controllers());
+        pass(15);
+
+        assertRight(3);
+    }
+
+    @Test
     void aPausedWorkerIsReplacedAtOnceAfterOneElection() {
         workerBesideASpare().loop().pause();
         electInEveryJournal();
@@ -459,8 +588,47 @@ class LostTailsTest extends StagedCounts {
         assertReported(LOST_RESULTS);
     }
 
+    @Test
+    void whatDoesNoHarmToAnOutputIsNoLossAfterTheJournalWasReplaced() {
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(20);
+        output().electUncleanly(0, (_, _) -> {});
+        assertThat(order(new Remedy.ReplaceJournal()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        output().compactByKey();
+        output().electUncleanly(0, (_, _) -> {});
+        pass(60);
+        assertThat(problems()).isEmpty();
+
+        cleanElectionsRetentionAndCompactionAreNoLoss();
+    }
+
+    private Machine workerBesideASpareUnderTappedControllers() {
+        cluster.tap(this::holdingBatches);
+        restart(cluster.controllers());
+        return workerBesideASpare();
+    }
+
+    private void cutFromTheControllers(Machine worker) {
+        Set<String> controllers =
+                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
+        world.weather().cut(Set.of(worker.host()), controllers);
+        world.weather().cut(controllers, Set.of(worker.host()));
+    }
+
+    private List<Entry> deadLetters() {
+        List<Entry> rejected = new ArrayList<>();
+        only(REJECTS).showRecords((_, entry) -> rejected.add(entry));
+        return rejected;
+    }
+
+    private void truncateJournals(List<Long> ends) {
+        for (int i = 0; i < ends.size(); i++) {
+            journals().get(i).truncate(ends.get(i));
+        }
+    }
+
     private Machine workerBesideASpare() {
-        cluster.tap((_, ports) -> holdingBatches(ports));
+        cluster.tap(this::holdingBatches);
         restart(cluster.workers());
         pass(30);
         Machine worker = cluster.workers().getFirst();
@@ -495,7 +663,7 @@ class LostTailsTest extends StagedCounts {
     }
 
     /** A batch that is held has passed the engine's last look at the clock, as one in the client's buffer has. */
-    private Ports holdingBatches(Ports ports) {
+    private Ports holdingBatches(Machine machine, Ports ports) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
                     if (holdsBatches && method.getName().equals("publish")) {
@@ -503,12 +671,26 @@ class LostTailsTest extends StagedCounts {
                         heldBatches.add(() -> method.invoke(ports.log(), arguments));
                         return null;
                     }
-                    return method.invoke(ports.log(), arguments);
+                    if (machine.equals(appendsHeldOf) && method.getName().equals("append")) {
+                        heldAppends.add(() -> method.invoke(ports.log(), arguments));
+                        return null;
+                    }
+                    return method.getName().equals("unseenRestarts")
+                            ? unseenRestarts
+                            : method.invoke(ports.log(), arguments);
+                });
+        Network twoLanes = (Network) Proxy.newProxyInstance(
+                Network.class.getClassLoader(), new Class<?>[] {Network.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("connect")) {
+                        // The real network dials once for each lane.
+                        method.invoke(ports.network(), arguments);
+                    }
+                    return method.invoke(ports.network(), arguments);
                 });
         return new Ports(
                 ports.loop(),
                 log,
-                ports.network(),
+                twoLanes,
                 ports.tasks(),
                 ports.disk(),
                 ports.store(),

@@ -56,21 +56,15 @@ public final class ClosingTerms {
                 ends -> ends.stream().limit(MOST_UNLOGGED - unlogged.size()).forEach(unlogged::add));
     }
 
-    /**
-     * All that has been decided about the member must be durable.
-     *
-     * @param reportedCommits how many commits it has said to count
-     */
-    public void close(Member member, RecoveryPoint from, long reportedCommits, TermCloser.Sequel sequel) {
+    /** All that has been decided about the member must be durable. */
+    public void close(Member member, RecoveryPoint from, TermCloser.LastHeard heard, TermCloser.Sequel sequel) {
         Term term = member.term();
         closers.put(
-                term,
-                TermCloser.close(
-                        context, member.admission(), from, reportedCommits, shared, (closings, fenceOffset) -> {
-                            if (forget(term)) {
-                                sequel.onClosed(closings, fenceOffset);
-                            }
-                        }));
+                term, TermCloser.close(context, member.admission(), from, heard, shared, (closings, fenceOffset) -> {
+                    if (forget(term)) {
+                        sequel.onClosed(closings, fenceOffset);
+                    }
+                }));
         Objects.requireNonNull(closers.get(term)).resume(member.resumptions());
     }
 

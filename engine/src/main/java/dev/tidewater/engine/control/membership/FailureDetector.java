@@ -60,11 +60,11 @@ public final class FailureDetector {
     /** One closed connection may be chance. A second, or a refusal to open another, is a process that has gone. */
     public void onDisconnect(Address peer) {
         for (Member member : context.state().members()) {
-            if (member.address().equals(peer) && roster.isAlive(member.term())) {
+            if (member.address().equals(peer)) {
                 Roster.Presence presence = roster.of(member.term());
                 long graceNanos = ++presence.disconnects > 1 ? 0 : presence.timeoutNanos / 3;
                 presence.deadlineNanos = Math.min(presence.deadlineNanos, context.nanos() + graceNanos);
-                if (presence.disconnects == 1) {
+                if (presence.disconnects == 1 && roster.isAlive(member.term())) {
                     // Only once, since each refusal is another disconnect.
                     context.ports().network().connect(peer);
                 }

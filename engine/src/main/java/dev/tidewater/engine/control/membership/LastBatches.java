@@ -4,6 +4,7 @@ import dev.tidewater.engine.commit.StampLifetimes;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Message;
@@ -21,17 +22,23 @@ final class LastBatches {
     private static final long AFTER_GIVING_UP_NANOS =
             Log.MAX_PUBLISH_WAIT_NANOS + Duration.ofSeconds(10).toNanos();
 
+    /** The offsets of the term's first fence and of this leader's, which is later if an earlier leader began the failover. */
+    record Fences(long first, long own) {}
+
     private final LeaderContext context;
     private final Admission admission;
+    private final Fences fences;
     private final Runnable onOver;
     private final StampLifetimes lifetimes;
     private final long sinceNanos;
     private long untilNanos = Long.MAX_VALUE;
     private long round;
     private long refusedRound = Long.MIN_VALUE;
+    private boolean findingAge;
     private boolean over;
 
-    private LastBatches(LeaderContext context, Admission admission, Runnable onOver) {
+    private LastBatches(LeaderContext context, Admission admission, Fences fences, Runnable onOver) {
+        this.fences = fences;
         this.context = context;
         this.admission = admission;
         this.onOver = onOver;
@@ -40,8 +47,8 @@ final class LastBatches {
     }
 
     /** The term's fence must be in its journal. An operator who accepts the risk ends the wait too. */
-    static LastBatches await(LeaderContext context, Admission admission, Runnable onOver) {
-        LastBatches wait = new LastBatches(context, admission, onOver);
+    static LastBatches await(LeaderContext context, Admission admission, Fences fences, Runnable onOver) {
+        LastBatches wait = new LastBatches(context, admission, fences, onOver);
         context.ports().loop().schedule(0, wait::tick);
         return wait;
     }
@@ -83,6 +90,7 @@ final class LastBatches {
     private void tick() {
         if (round % 8 == 0) {
             outputs().forEach(lifetimes::refresh);
+            endIfFirstFenceIsOld();
         }
         if (context.state().hasEnded(admission.term())) {
             return;
@@ -99,6 +107,23 @@ final class LastBatches {
         // A worker that lives joins again, and the address of one that does not refuses the connection.
         context.exchange().send(address(), new Message.Evicted(admission.nonce()));
         context.ports().loop().schedule(context.settings().heartbeatInterval(), this::tick);
+    }
+
+    /** No stamp is later than that fence, so leaders that follow each other need not each wait afresh. */
+    private void endIfFirstFenceIsOld() {
+        Log log = context.ports().log();
+        if (fences.first() == fences.own() || findingAge || log.isTimeInDoubt()) {
+            return;
+        }
+        findingAge = true;
+        long oldMillis = log.nowMillis() - wholeWait().toMillis();
+        log.findFirstSince(context.journal(admission.journal()), oldMillis, result -> {
+            findingAge = false;
+            // A broker that does not find this leader's fence is behind.
+            if (result instanceof Result.Ok<Long>(Long young) && young > fences.first() && young <= fences.own()) {
+                endIn(0);
+            }
+        });
     }
 
     private boolean hasAnHeirAtItsAddress() {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Reachability;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -164,6 +165,11 @@ public final class Roster {
         Presence presence = of(member.term());
         presence.failed = true;
         return presence.report.map(Report::recoveryPoint).orElse(member.recoveryPoint());
+    }
+
+    /** Whether its address has refused a connection since it was last heard. Each lane may also have been closed once by chance. */
+    public boolean isSeenGone(Term term) {
+        return of(term).disconnects > Network.Lane.values().length;
     }
 
     public void forget(Term term) {

@@ -97,8 +97,11 @@ final class TailCheck {
         commitsAreMissing = true;
     }
 
-    /** @param elections how many leader epochs of the journal have begun since the term's last commit */
-    void start(int elections) {
+    /**
+     * @param elections how many leader epochs of the journal have begun since the term's last commit
+     * @param isWorkerGone whether its process is already known to have ended
+     */
+    void start(int elections, boolean isWorkerGone, LastBatches.Fences fences) {
         ControlState state = context.state();
         afterAnElection = elections != 0;
         if (state.tails().isAccepted(admission.term())
@@ -109,8 +112,8 @@ final class TailCheck {
         }
         if (unanswered.isEmpty()) {
             conclude();
-        } else if (elections > 1 && !commitsAreMissing) {
-            lastBatches = Optional.of(LastBatches.await(context, admission, this::askAll));
+        } else if (elections > 1 && !commitsAreMissing && !isWorkerGone) {
+            lastBatches = Optional.of(LastBatches.await(context, admission, fences, this::askAll));
         } else {
             askAll();
         }

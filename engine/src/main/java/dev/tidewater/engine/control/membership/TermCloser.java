@@ -48,6 +48,14 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         void onClosed(Collection<Checkpoint> closings, long fenceOffset);
     }
 
+    /**
+     * What this leader knows of the worker.
+     *
+     * @param commits how many it has said to count
+     * @param isGone whether its process was seen to end. Its address may have gone silent since
+     */
+    public record LastHeard(long commits, boolean isGone) {}
+
     /** What all of a leader's closers share. */
     record Shared(Finisher.Budget budget, ExcessSearches searches, Consumer<List<LoggedTails.Unchecked>> unlogged) {}
 
@@ -59,7 +67,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Sequel sequel;
     private final Finisher.Budget budget;
     private final Consumer<List<LoggedTails.Unchecked>> unlogged;
-    private final long reportedCommits;
+    private final LastHeard heard;
     private final TailCheck tail;
     private final Publisher publisher;
     private final Backoff fencing;
@@ -87,14 +95,14 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             LeaderContext context,
             Admission admission,
             RecoveryPoint from,
-            long reportedCommits,
+            LastHeard heard,
             Shared shared,
             Sequel sequel) {
         this.state = context.state();
         this.ports = context.ports();
         this.decisions = context.decisions();
         this.from = from;
-        this.reportedCommits = reportedCommits;
+        this.heard = heard;
         this.budget = shared.budget();
         this.unlogged = shared.unlogged();
         this.tail = new TailCheck(context, admission, shared.searches(), this::endIfReady);
@@ -117,10 +125,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             LeaderContext context,
             Admission admission,
             RecoveryPoint from,
-            long reportedCommits,
+            LastHeard heard,
             Shared shared,
             Sequel sequel) {
-        TermCloser closer = new TermCloser(context, admission, from, reportedCommits, shared, sequel);
+        TermCloser closer = new TermCloser(context, admission, from, heard, shared, sequel);
         closer.appendFence();
         return closer;
     }
@@ -283,12 +291,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (offset < ownFenceOffset) {
             ports.witness().saw(Rare.SECOND_FENCE);
         }
-        if (lastCommit < reportedCommits) {
+        if (lastCommit < heard.commits()) {
             tail.onCommitsMissing();
         }
-        // A term's first commit has no outputs, and it is given no ranges until it has reported that one, unless nobody
-        // has.
-        tail.start(lastCommitsLeaderEpoch.isEmpty() ? 1 : leaderEpoch - lastCommitsLeaderEpoch.getAsInt());
+        tail.start(countElections(), heard.isGone(), new LastBatches.Fences(offset, ownFenceOffset));
         finisher.finish(gapOffset.orElse(offset), offset == ownFenceOffset && gapOffset.isEmpty(), () -> {
             endOffset = Optional.of(offset);
             endIfReady();
@@ -297,6 +303,14 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             ports.witness().saw(Rare.OUTPUTS_FINISHED_FOR_DEAD_TERM);
         }
         return false;
+    }
+
+    /** Since the last commit. An old broker may have restarted and kept its leader epoch, which counts as one. */
+    private int countElections() {
+        // A term's first commit has no outputs, and it is given no ranges until it has reported that one, unless nobody
+        // has.
+        int seen = lastCommitsLeaderEpoch.isEmpty() ? 1 : leaderEpoch - lastCommitsLeaderEpoch.getAsInt();
+        return seen == 0 && ports.log().unseenRestarts() != 0 ? 1 : seen;
     }
 
     @Override

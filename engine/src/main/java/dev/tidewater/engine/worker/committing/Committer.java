@@ -10,6 +10,7 @@ import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.commit.RepeatWatch;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.LateCopy;
@@ -118,7 +119,7 @@ public final class Committer {
                 partition,
                 JournalRecord.FORMAT,
                 admission.startOffset(),
-                new JournalRecord.Fence(admission.term())::equals,
+                record -> showsFence(record, admission.term()),
                 onFenced);
         journal.findLastAfter(
                 settings.failureTimeout().multipliedBy(TIMEOUTS_OF_LONG_SILENCE),
@@ -140,6 +141,13 @@ public final class Committer {
         this.restatedNanos = loop.nanos();
         this.publishedNanos = loop.nanos();
         this.room = new CommitRoom(settings.commitBytes());
+    }
+
+    /** A later term is given the journal only after this one's fence, which may lie where a lost commit did, and have been trimmed. */
+    private static boolean showsFence(JournalRecord record, Term term) {
+        return record instanceof Commit commit
+                ? commit.term().compareTo(term) > 0
+                : record.equals(new JournalRecord.Fence(term));
     }
 
     /** The first commit has no outputs: it is sealed before the log has learnt the brokers' time, and teaches it that. */
