@@ -4,7 +4,8 @@ mtype = {
     askTheOutput,      // without it: noRepeat
     awaitLastBatches,  // without it: noRepeat
     findOwnLastCommit, // without it: noRepeat
-    askAgain           // without it: neverSilent
+    askAgain,          // without it: neverSilent
+    doubtOldBrokers    // without it: neverSilent
 }
 
 #define COMMITS 4
@@ -21,12 +22,15 @@ byte record[COMMITS + 1], epochAt[COMMITS + 1], length, epoch;
 byte counted, expected, sent, output;
 bool working = true, dead;
 
-// Whether a batch has outlived its process. Its repeat can only be reported.
+// Whether a batch has outlived its process, or a loss has cost too few leader epochs. A repeat can then only be reported.
 bool stray;
+
+// Whether a broker has been seen that can restart and keep its leader epoch.
+bool oldBroker;
 
 // The closer. It has found so many commits before its fence.
 byte kept;
-bool fenced, mustWait, ended, reported, finished;
+bool fenced, mustWait, mustAskAgain, ended, reported, finished;
 
 // An ended term's successor publishes again all that came after the commits that were kept.
 inline check() {
@@ -60,13 +64,17 @@ end:
     :: d_step { sent > output -> output++; check() }
     // A clean election.
     :: d_step { faults > 0 && !fenced -> faults--; epoch++ }
-    // A time with no leader, and then one that lacks the tail. The first commit was reported, so its loss would show.
+    // A time with no leader, and then one that lacks the tail. An old broker may do without a new epoch.
+    // The first commit was reported, so its loss would show.
     :: atomic { faults > 0 && !fenced && length > 1 ->
         faults--;
         select (left : 1 .. length - 1);
         length = left;
         left = 0;
-        epoch = epoch + 2
+        if
+        :: epoch = epoch + 2
+        :: oldBroker = true; stray = true
+        fi
     }
     od
 }
@@ -82,6 +90,7 @@ end:
         // A gap in the numbers shows the loss by itself.
         reported = kept < length;
         mustWait = epoch - epochAt[kept - 1] > 1 && has(awaitLastBatches);
+        mustAskAgain = (epoch != epochAt[kept - 1] || (oldBroker && has(doubtOldBrokers))) && has(askAgain);
         record[length] = FENCE;
         length++;
         fenced = true
@@ -93,7 +102,7 @@ end:
     fi;
     d_step { reported = reported || (output > kept && has(askTheOutput)); ended = !reported; check() }
     // The stamps have grown too old, whether or not it had waited for that.
-    d_step { sent = output; reported = reported || (output > kept && has(askAgain)); finished = true; check() }
+    d_step { sent = output; reported = reported || (output > kept && mustAskAgain); finished = true; check() }
 }
 
 init {

@@ -169,6 +169,9 @@ public final class FencedAppender<T> {
 
     private void findLast(long ownOffset) {
         LogScan.start(ports, partition, format, expectedOffset - 1, new LogScan.Visitor<>() {
+            /** The scan then goes on, since a fence may follow the record that has taken its place. */
+            private boolean isLastLost;
+
             @Override
             public boolean onRecord(long offset, T found) {
                 if (waived) {
@@ -176,14 +179,17 @@ public final class FencedAppender<T> {
                 }
                 if (offset < expectedOffset && isLastCounted.test(found)) {
                     goOn();
-                } else if (isFence.test(found)) {
-                    fenced();
-                } else {
-                    logLost = true;
-                    readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
-                            + " than this writer's, so Kafka has lost records that it had acknowledged");
+                    return false;
                 }
-                return false;
+                if (isFence.test(found)) {
+                    fenced();
+                    return false;
+                }
+                isLastLost = true;
+                logLost = true;
+                readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
+                        + " than this writer's, so Kafka has lost records that it had acknowledged");
+                return offset < ownOffset;
             }
 
             @Override
@@ -194,7 +200,7 @@ public final class FencedAppender<T> {
             /** A stranger's trimming must not cost a writer its memory, which may then be the last copy of the state. */
             @Override
             public void onTrimmed() {
-                if (!waived) {
+                if (!waived && !isLastLost) {
                     goOn();
                 }
             }

@@ -46,7 +46,9 @@ class CutOffLeaderTest extends StagedCounts {
     @Test
     void afterAnElectionInTheJournalTheStandbyReplacesIt() {
         restartTheWorkerAroundAnElection();
-        pass(30);
+        pass(6);
+        assertThat(problems()).anyMatch(problem -> problem.contains("waits for counts-0"));
+        pass(24);
         assertThat(cluster.controllers()).hasSizeGreaterThan(cutOff.size());
         assertThat(counts()).isEqualTo(upTo(3));
 

@@ -24,6 +24,9 @@ public final class Decisions {
     private static final int COLLECTIONS_PER_RESTATEMENT = 12;
     private static final int MOST_WAITING_EFFECTS = 10_000;
 
+    /** The log takes longer than this to lose its leader, get one that lacks its tail, and take a claim. */
+    private static final int TIMEOUTS_OF_LONG_SILENCE = 3;
+
     private final Ports ports;
     private final Settings settings;
     private final Partition log;
@@ -54,10 +57,22 @@ public final class Decisions {
         this.state = state;
         this.generation = generation;
         this.appender = new FencedAppender<>(
-                ports, log, ControlRecord.FORMAT, generation + 1, ControlRecord.Claim.class::isInstance, onFenced);
+                ports, log, ControlRecord.FORMAT, generation + 1, record -> showsClaim(record, generation), onFenced);
+        // The record in flight has taken a number already.
+        appender.findLastAfter(
+                settings.failureTimeout().multipliedBy(TIMEOUTS_OF_LONG_SILENCE),
+                record -> record instanceof ControlRecord.Batch batch
+                        && batch.generation() == generation
+                        && batch.number() == nextNumber - 2);
         this.restatedNanos = ports.loop().nanos();
         showSignOfLife();
         ports.loop().schedule(pulse(), this::watchStart);
+    }
+
+    /** The claim itself may lie where the log has lost a record of this leader's, and have been trimmed. */
+    private static boolean showsClaim(ControlRecord record, long generation) {
+        return record instanceof ControlRecord.Claim
+                || (record instanceof ControlRecord.Batch batch && batch.generation() > generation);
     }
 
     /** The listener sees each event just before it is applied. */
