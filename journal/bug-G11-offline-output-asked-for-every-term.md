@@ -16,3 +16,6 @@ Partitions that do answer are still searched once for each fenced term. A restar
 
 ## Test
 `WideOutputsTest.anOfflineOutputIsNotAskedAgainAndAgainForEveryFencedTerm` fails without the fix.
+
+## Attacked
+It was only read. Every way out of an outage frees or drops the searches that are held, and one that fails goes to the back, so none can hold the others for ever.

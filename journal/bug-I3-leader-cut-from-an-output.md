@@ -18,3 +18,6 @@ It costs a change of leader, and the ranges are down for about 15 s. The control
 
 ## Test
 `CutOffLeaderTest.afterAnElectionInTheJournalTheStandbyReplacesIt` was an expected failure, with no result in five minutes. Its neighbours cover unpublished results, the fence, and an output that is offline for all.
+
+## Attacked
+In the simulator, the leader was cut from one output and the other controllers from a second, for ten minutes. They deposed each other at most seven times each, and the counts were right 30 s after the cuts ended.

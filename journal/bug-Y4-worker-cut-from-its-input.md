@@ -16,3 +16,7 @@ It costs a failover, and adds a field to the report. An input that the leader ca
 
 ## Test
 `UnreachableInputTest.aWorkerThatAloneCannotReadItsInputGivesItsRangesToASpare` was an expected failure. It now also checks that there is just one failover. Its neighbour has an input that is offline for all.
+
+## Attacked
+In the simulator, every worker and spare was cut from the input for ten minutes while the leader reached it. That cost at most five failovers, and every result came afterwards.
+On real processes, six orderly restarts and three kills of the three brokers fenced no worker.

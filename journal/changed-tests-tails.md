@@ -10,3 +10,7 @@
 | The known bug K30 writes under `Integer.MAX_VALUE` for `Long.MAX_VALUE` | As strict. That is an id which Kafka could give out, and a second test has another job's tag. |
 | The known bug L7 | The same assertion. |
 | `LossesIT` has a new fourth test | As strict. The old fourth runs after it, unchanged. |
+| The known bugs E7 and Y4 | Stricter. The same assertions, and now the loss must be named, or there must be just one failover. |
+| The known bug E6 | As strict. Its first case keeps its assertion and must name the loss, and the case that is left asks for the right counts. |
+| `aPausedWorkersLostResultIsWaitedForAndNotDoubled` checks the wait's message at its end | As strict. The message is still taken during the pause. |
+| The known bug I3 | It had lost its check that the status names the awaited output, which is back. It now needs the result in 30 s, and just one claim. |
