@@ -19,3 +19,7 @@ If a worker died with its journal, nothing records what it had published. A loss
 
 ## Test
 `LostTailsTest.anOutputsLossIsFoundAfterTheJournalWasReplaced` was an expected failure, with the counts 1 and 3 in a healthy job. Its two neighbours have an output that is offline throughout, and a dead worker with a change of leader.
+
+## Attacked
+No false report could be provoked. After a `replace-journal` on real processes, the broker was killed twice, and the output was purged, and then deleted and made again.
+`LostTailsTest.whatDoesNoHarmToAnOutputIsNoLossAfterTheJournalWasReplaced` has clean elections, compaction, retention and restarts.
