@@ -155,16 +155,23 @@ public final class FencedAppender<T> {
         });
     }
 
-    /** A slow log is no silence, and a read for each record would make it twice as slow. */
+    /**
+     * It lasts until now, since a record may be held up for long after it was sent. A slow log is no silence, and a read for each
+     * record would make it twice as slow.
+     */
     private boolean hasBeenSilent() {
+        Moment now = Moment.now(ports.loop());
         return longSilence.isPresent()
                 && lastSent.filter(last ->
-                                sent.mayBeLaterThan(last, longSilence.get().toNanos() + 2 * usualFlightNanos))
+                                now.mayBeLaterThan(last, longSilence.get().toNanos() + 3 * usualFlightNanos))
                         .isPresent();
     }
 
     private void findLast(long ownOffset) {
         LogScan.start(ports, partition, format, expectedOffset - 1, new LogScan.Visitor<>() {
+            /** The scan then goes on, since a fence may follow the record that has taken its place. */
+            private boolean isLastLost;
+
             @Override
             public boolean onRecord(long offset, T found) {
                 if (waived) {
@@ -172,14 +179,17 @@ public final class FencedAppender<T> {
                 }
                 if (offset < expectedOffset && isLastCounted.test(found)) {
                     goOn();
-                } else if (isFence.test(found)) {
-                    fenced();
-                } else {
-                    logLost = true;
-                    readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
-                            + " than this writer's, so Kafka has lost records that it had acknowledged");
+                    return false;
                 }
-                return false;
+                if (isFence.test(found)) {
+                    fenced();
+                    return false;
+                }
+                isLastLost = true;
+                logLost = true;
+                readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
+                        + " than this writer's, so Kafka has lost records that it had acknowledged");
+                return offset < ownOffset;
             }
 
             @Override
@@ -190,7 +200,7 @@ public final class FencedAppender<T> {
             /** A stranger's trimming must not cost a writer its memory, which may then be the last copy of the state. */
             @Override
             public void onTrimmed() {
-                if (!waived) {
+                if (!waived && !isLastLost) {
                     goOn();
                 }
             }
