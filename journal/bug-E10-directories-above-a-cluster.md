@@ -18,3 +18,7 @@ Directories that also hold Tidewater itself are passed over, since whoever can c
 
 ## Test
 `ClusterDirectoryTest.aDirectoryThatAnybodyCanSwapForAnotherIsRefused` was an expected failure before the fix, and now checks the way out too. Its neighbours have a link, a deeper place and a sticky directory.
+
+## Attacked
+A link to a link escaped, since the directory that holds the second is neither on the path as named nor on the real one. Each link's target is now walked too.
+`ClusterDirectoryTest.soIsOneWhoseLinkLeadsThroughALinkThatAnybodyCanReplace` failed before that.

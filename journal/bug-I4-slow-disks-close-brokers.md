@@ -46,3 +46,12 @@ A broker that is down but not yet fenced gives no pledge. The others then wait f
 ## Test
 `DeposedLeaderIT.brokersThatNobodyHasDeposedServeHoweverSlowlyTheQuorumCommits` has every commit linger for 1.5 s, and without pledges its broker never serves. It replaces the expected failure in `LeaseTest`, which asked of the lease alone what the lease cannot safely give.
 `PledgesTest` has the rules. E4's own test now cuts a broker from the quorum while its questions still get through, and passes. So did the trap `old-voter`, seed 9304.
+
+## Attacked
+[E4](bug-E4-deposed-broker-makes-a-producer-repeat.md) was staged eight times on three real voters, twice each with 120, 200, 300 and 600 ms added to every `fsync`. A partition's leader was paused, its successor took two batches, and the old leader was woken
+with the second waiting in its socket. In half of the rounds the other two were paused as it woke. It never called a batch out of order, in about 500 tries a round.
+
+In five rounds, one at 200 ms and all from 300 ms, no successor took a write within 20 s, and the delay was lifted for the election. Pledges keep a slow cluster serving, but a failover still needs the quorum.
+
+A broker that is fenced or unknown, and so is not asked, gets into a partition's in-sync replicas only through a leader that knows of it. An unclean election, which is off by default, can skip that step.
+The old leader then goes on answering for as long as the others pledge. This was found by reading, and not run.

@@ -27,3 +27,6 @@ A flood still takes a core, and slows the handshakes of members that connect dur
 
 ## Attacked
 A connection that was accepted at the moment of the renewal escaped the review: [Y6](bug-Y6-connection-during-a-renewal.md).
+
+The handover was tried with 400 renewals, each within 1.5 ms of the end of a handshake. All 200 members were heard, and all 200 holders of the removed authority's key were cut off unheard.
+In between, 400 members sent a message and closed at once, half of them with a reset. The node went on as before, and heard only one of those messages.

@@ -29,3 +29,10 @@ It used to ask `readOn` alone, and was allowed to fail. `EmptiedVoter39IT` has t
 
 A real job was run on a lone 3.9 broker too. A clean restart blocked nothing. Then its worker was paused while the broker was killed, cut back from 6 records to 2, and given 8 new ones under the same epoch.
 The partition blocked, none of the new records was counted, and `status` named `reset-input`.
+
+## Attacked
+On a real 3.9 broker, about 80 fingerprints were taken on each of two topics with tombstones, compressed batches and aborted transactions, some in the middle of a batch. They were checked four times while compaction left 14 records of 192 offsets,
+and while retention deleted everything. None gave a false loss.
+
+On 4.4, a partition's only broker was killed and started at once, 15 times, with a producer trying every few milliseconds: with sessions of 3 and 9 s, and with its controller in another process. The first new batch always had a later leader epoch.
+Kafka 4.1 to 4.3 were not run.

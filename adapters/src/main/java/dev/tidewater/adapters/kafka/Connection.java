@@ -176,7 +176,7 @@ final class Connection {
         KafkaChannel channel = selector.channel(node.idString());
         if (channel != usedOn) {
             usedOn = channel;
-            visits.onNewSocket(broker);
+            visits.onNewSocket(broker, node.idString());
         }
     }
 
@@ -193,9 +193,6 @@ final class Connection {
                 // The broker reads nothing more from this socket until its whole pause is over.
                 client.close(node.idString());
                 connected = false;
-            }
-            if (call.request().apiKey() == ApiKeys.FETCH) {
-                visits.onFetched(broker, response.requestHeader().apiVersion());
             }
             inFlight = null;
             call.then().accept(Result.ok(response.responseBody()));

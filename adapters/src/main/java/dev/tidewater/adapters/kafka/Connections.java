@@ -51,7 +51,8 @@ final class Connections implements AutoCloseable {
     private final Throttles throttles;
     private final Outages outages;
     private final Timers timers;
-    private final Visits visits = new Visits();
+    private final ApiVersions versions = new ApiVersions();
+    private final Visits visits = new Visits(versions);
     private final Map<Slot, Connection> bySlot = new HashMap<>();
     private final Map<Endpoint, Map<Lane, Pace>> paces = new HashMap<>();
     private final List<Connection> byId = new ArrayList<>();
@@ -96,7 +97,7 @@ final class Connections implements AutoCloseable {
                 Connection.BACKSTOP_MILLIS,
                 Time.SYSTEM,
                 /* discoverBrokerVersions= */ true,
-                new ApiVersions(),
+                versions,
                 context,
                 MetadataRecoveryStrategy.NONE,
                 BootstrapConfiguration.DISABLED,

@@ -65,17 +65,30 @@ final class ReceiptCheck {
         if (error == Errors.OFFSET_OUT_OF_RANGE || end == 0) {
             return Result.ok(Optional.empty());
         }
+        if (error == Errors.NONE && !FetchedRecords.hasWholeBatch(share) && share.highWatermark() >= end) {
+            // Compaction has left nothing from there on.
+            return Result.ok(Optional.empty());
+        }
         if (error != Errors.NONE || !FetchedRecords.hasWholeBatch(share)) {
             return Answers.unavailable(leader.partition() + " gave no batch");
         }
         try {
             RecordBatch batch =
                     FetchResponse.recordsOrFail(share).batches().iterator().next();
-            return Result.ok(Optional.of(new Receipt.Batch(batch.producerId(), batch.lastSequence()))
-                    .filter(_ -> batch.nextOffset() == end));
+            return Result.ok(nameOf(batch).filter(_ -> batch.nextOffset() == end));
         } catch (KafkaException _) {
             return Result.ok(Optional.empty());
         }
+    }
+
+    /** Batches with no sequence differ only by their checksums, which say nothing once compaction has been at them. */
+    private static Optional<Receipt.Batch> nameOf(RecordBatch batch) {
+        if (batch.lastSequence() != RecordBatch.NO_SEQUENCE) {
+            return Optional.of(new Receipt.Batch(batch.producerId(), batch.lastSequence()));
+        }
+        return LastBatch.fingerprintOf(batch) == LastBatch.NONE
+                ? Optional.empty()
+                : Optional.of(new Receipt.Batch(batch.producerId(), (int) batch.checksum()));
     }
 
     private void judge(long epochEnd) {
@@ -132,9 +145,12 @@ final class ReceiptCheck {
             for (RecordBatch batch : FetchResponse.recordsOrFail(share).batches()) {
                 // If it begins later, compaction has removed the batch that would tell.
                 if (batch.nextOffset() >= receipt.end().offset()) {
-                    Receipt.Batch found = new Receipt.Batch(batch.producerId(), batch.lastSequence());
-                    return Result.ok(batch.baseOffset() < receipt.end().offset()
-                            && !found.equals(receipt.batch().orElseThrow()));
+                    Receipt.Batch named = receipt.batch().orElseThrow();
+                    boolean differs = batch.producerId() != named.producerId()
+                            || nameOf(batch)
+                                    .filter(found -> !found.equals(named))
+                                    .isPresent();
+                    return Result.ok(batch.baseOffset() < receipt.end().offset() && differs);
                 }
             }
         } catch (KafkaException e) {

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Numbers the spells in which an old broker cannot have restarted, because no new socket has been used for its logs.
@@ -15,6 +17,7 @@ final class Visits {
     /** It came with Kafka 4.1, whose controller takes every partition away from a broker that comes back from a crash. */
     private static final short FIRST_SAFE_FETCH_VERSION = 18;
 
+    private final ApiVersions versions;
     private final Map<Endpoint, Long> current = new HashMap<>();
     private final Set<Endpoint> old = new HashSet<>();
     private long last = NONE;
@@ -22,23 +25,25 @@ final class Visits {
     private volatile long sockets;
     private volatile boolean anyIsOld;
 
-    void onNewSocket(Endpoint broker) {
+    Visits(ApiVersions versions) {
+        this.versions = versions;
+    }
+
+    /** The socket is ready, so the broker has told its versions. A process may write to it and never read from it. */
+    void onNewSocket(Endpoint broker, String socket) {
         current.put(broker, ++last);
         sockets = last;
-    }
-
-    /** May be called on any thread. */
-    long unseenRestarts() {
-        return anyIsOld ? sockets : NONE;
-    }
-
-    void onFetched(Endpoint broker, short version) {
-        if (version < FIRST_SAFE_FETCH_VERSION) {
+        if (versions.get(socket).latestUsableVersion(ApiKeys.FETCH) < FIRST_SAFE_FETCH_VERSION) {
             old.add(broker);
         } else {
             old.remove(broker);
         }
         anyIsOld = !old.isEmpty();
+    }
+
+    /** May be called on any thread. */
+    long unseenRestarts() {
+        return anyIsOld ? sockets : NONE;
     }
 
     long current(Endpoint broker) {

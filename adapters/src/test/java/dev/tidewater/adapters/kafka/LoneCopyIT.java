@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.commit.EndSearch;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -108,28 +111,36 @@ class LoneCopyIT {
         }
     }
 
-    /** The open bug depends on Kafka's timing, so a run may miss it. */
+    /** The batch at that end is a stranger's, and as like the one that takes its place as two batches can be. */
     @Test
-    void aReceiptWithNoBatchShowsALostTailOnKafka39() throws IOException {
+    void theReceiptOfASearchShowsALostTailOnKafka39() throws IOException {
         useKafka39();
         try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
             Partition partition = new Partition(kafka.createTopic(1), 0);
             append(kafka, partition, 2);
+            Receipt kept = search(kafka, partition);
             Path segment = segmentOf(partition);
             long keptBytes = Files.size(segment);
             long producer = ((Result.Ok<Long>) answerTo(kafka, kafka.log::newProducerId)).value();
-            Receipt receipt = new Receipt(
-                    partition,
-                    TruncationIT.publish(kafka, partition, producer, 0).end(),
-                    Optional.empty());
-            readOn(kafka, partition, 0, 1 << 20);
+            TruncationIT.publish(kafka, partition, producer, 0);
+            Receipt atOwnBatch = search(kafka, partition);
+            append(kafka, partition, 1);
+            Receipt atStrangersBatch = search(kafka, partition);
 
             crash(kafka, segment, keptBytes);
             append(kafka, partition, 6);
-            boolean seen = TruncationIT.hasLost(kafka, receipt);
 
-            KnownBug.allowFailure("I10", "to be true", () -> assertThat(seen).isTrue());
+            assertThat(TruncationIT.hasLost(kafka, atOwnBatch)).isTrue();
+            assertThat(TruncationIT.hasLost(kafka, atStrangersBatch)).isTrue();
+            assertThat(TruncationIT.hasLost(kafka, kept)).isFalse();
         }
+    }
+
+    private static Receipt search(KafkaFixture kafka, Partition partition) {
+        Ports ports = new Ports(kafka.loop, kafka.log, null, null, null, null, new Random());
+        Result<EndSearch.Found> found =
+                answerTo(kafka, then -> EndSearch.run(ports, partition, -1, Position.END, then));
+        return ((Result.Ok<EndSearch.Found>) found).value().receipt();
     }
 
     private static void useKafka39() {

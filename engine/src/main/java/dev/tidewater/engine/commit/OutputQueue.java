@@ -98,6 +98,7 @@ final class OutputQueue {
     private boolean everAcknowledged;
     private boolean begun;
     private boolean refused;
+    private long unseenRestartsWhenSent;
     private long progressNanos;
     private boolean busy;
 
@@ -265,6 +266,7 @@ final class OutputQueue {
     /** The evidence is about the topic of the floor. One that was created since knows nothing of any copy. */
     private void publish(Request request, long stampMillis) {
         long sentNanos = ports.loop().nanos();
+        unseenRestartsWhenSent = ports.log().unseenRestarts();
         ports.log()
                 .publish(
                         partitionOfFloor(),
@@ -337,7 +339,8 @@ final class OutputQueue {
         topic.setFloor(partition.index(), end);
         backlog.advanceBy(request.batch().count());
         Receipt.Batch last = new Receipt.Batch(producerId, (nextKafkaSequence() - 1) & Integer.MAX_VALUE);
-        watch.receipts().add(new Receipt(partition, end, Optional.of(last)));
+        long visit = watch.receipts().visitOfAnswer(unseenRestartsWhenSent);
+        watch.receipts().add(new Receipt(partition, end, Optional.of(last), visit));
         noteLateCopies(end);
         proceedOnLatestCommit();
     }
@@ -392,10 +395,11 @@ final class OutputQueue {
     /** Learns from the partition itself how far it has got. */
     private void search() {
         Evidence began = Evidence.now(ports);
-        ports.log().traceProducer(partition, producerId, floor, result -> {
+        EndSearch.run(ports, partition, producerId, floor, result -> {
             switch (result) {
-                case Result.Ok<ProducerTrace>(ProducerTrace trace) -> onTrace(trace, began);
-                case Result.Failed<ProducerTrace> failed -> {
+                case Result.Ok<EndSearch.Found>(EndSearch.Found found) ->
+                    onTrace(found.trace(), found.receipt(), began);
+                case Result.Failed<EndSearch.Found> failed -> {
                     refused = failed.fault() != Result.Fault.UNAVAILABLE;
                     backoff.retry(failed.detail(), this::search);
                 }
@@ -403,14 +407,14 @@ final class OutputQueue {
         });
     }
 
-    private void onTrace(ProducerTrace trace, Evidence began) {
+    private void onTrace(ProducerTrace trace, Receipt receipt, Evidence began) {
         int ahead =
                 trace.lastSequence().isPresent() ? aheadBy(trace.lastSequence().getAsInt()) : 0;
         if (ahead > 0) {
             boolean wrapped = trace.lastSequence().getAsInt() < nextKafkaSequence();
             ports.witness().saw(wrapped ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
             backlog.advanceBy(ahead);
-            watch.receipts().add(new Receipt(partition, trace.end(), Optional.empty()));
+            watch.receipts().add(receipt);
             noteLateCopies(trace.end());
             doubt = Optional.empty();
         }

@@ -22,10 +22,13 @@ public final class OwnReceipts implements ReceiptWatch.Holder {
         watch.start(interval);
     }
 
+    long visitOfAnswer(long unseenRestartsWhenSent) {
+        return watch.visitOfAnswer(unseenRestartsWhenSent);
+    }
+
     void add(Receipt receipt) {
         // The log may have gone back under a leader that this process has not heard of yet.
         held.findCover(receipt).filter(_ -> receipt.batch().isPresent()).ifPresent(watch::check);
-        watch.noteDoubts();
         held.add(receipt);
         unjournaled.add(receipt);
     }

@@ -1,18 +1,21 @@
 package dev.tidewater.engine.commit;
 
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Holds partitions to their receipts. It asks for their ends now and then, which is cheap, and looks closer only at one that
@@ -22,13 +25,16 @@ public final class ReceiptWatch {
     /** Every worker asks, so wider topics are asked about less often. */
     private static final int PARTITIONS_PER_ROUND = 128;
 
+    private static final Comparator<Receipt> FURTHEST_FIRST =
+            Comparator.comparingLong(receipt -> -receipt.end().offset());
+
     /** Whoever keeps the receipts. */
     public interface Holder {
         List<Receipt> receipts();
 
         void onLost(Receipt receipt);
 
-        /** @param renewed the same offset under a later leader, or nothing if the topic is gone */
+        /** @param renewed the same offset under a later leader, or nothing if the topic is gone or another receipt stands for it */
         void onSuperseded(Receipt receipt, Optional<Receipt> renewed);
     }
 
@@ -36,14 +42,14 @@ public final class ReceiptWatch {
     private final Holder holder;
     private final Set<Receipt> checking = new HashSet<>();
 
-    /** Those that were held when a broker may last have restarted unseen, and have not been found since. */
-    private final Set<Receipt> doubted = new LinkedHashSet<>();
+    /** Those of other visits that have been found in this one. */
+    private final Set<Receipt> found = new HashSet<>();
 
     /** Those with no batch for which one is being looked for, or is not there. */
     private final Set<Receipt> asked = new HashSet<>();
 
-    private Set<Receipt> surveyed = new LinkedHashSet<>();
     private long unseenRestarts;
+    private long visit;
 
     public ReceiptWatch(Ports ports, Holder holder) {
         this.ports = ports;
@@ -70,48 +76,75 @@ public final class ReceiptWatch {
         });
     }
 
-    /** A receipt from after a restart says nothing of those before it, so they stay in doubt even if it has replaced them. */
-    void noteDoubts() {
+    /** The {@linkplain Receipt#visit visit} for the answer to a write. If a restart may lie in between, it has one of its own. */
+    long visitOfAnswer(long unseenRestartsWhenSent) {
+        noteRestarts();
+        return unseenRestarts == unseenRestartsWhenSent ? visit : newVisit(ports);
+    }
+
+    static long newVisit(Ports ports) {
+        return ports.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    private void noteRestarts() {
         long restarts = ports.log().unseenRestarts();
         if (restarts != unseenRestarts) {
             unseenRestarts = restarts;
-            Stream.concat(surveyed.stream(), holder.receipts().stream())
-                    .filter(receipt -> receipt.batch().isPresent())
-                    .forEach(doubted::add);
+            visit = restarts == 0 ? 0 : newVisit(ports);
+            found.clear();
         }
     }
 
     /** Where no epoch need show a loss, only a batch can. */
     private void watchBatches(List<Receipt> held) {
-        noteDoubts();
-        if (unseenRestarts == 0) {
+        noteRestarts();
+        if (unseenRestarts == 0 && held.stream().allMatch(receipt -> receipt.visit() == 0)) {
             return;
         }
-        surveyed = new LinkedHashSet<>(held);
-        asked.retainAll(surveyed);
+        Set<Receipt> all = new HashSet<>(held);
+        asked.retainAll(all);
+        found.retainAll(all);
+        Map<Partition, List<Receipt>> ahead = new HashMap<>();
+        for (Receipt receipt : held.reversed().stream().sorted(FURTHEST_FIRST).toList()) {
+            List<Receipt> others = ahead.computeIfAbsent(receipt.partition(), _ -> new ArrayList<>());
+            if (others.stream().anyMatch(other -> other.reaches(receipt))) {
+                // If it is still there, the other was given in the same log, or is lost itself.
+                check(receipt, () -> holder.onSuperseded(receipt, Optional.empty()));
+            } else {
+                watchBatch(receipt);
+            }
+            others.add(receipt);
+        }
+    }
+
+    private void watchBatch(Receipt receipt) {
         long restarts = unseenRestarts;
-        for (Receipt receipt : List.copyOf(doubted)) {
+        if (restarts == 0) {
+            return;
+        }
+        if (receipt.batch().isEmpty()) {
+            if (asked.add(receipt)) {
+                nameBatch(receipt);
+            }
+        } else if (receipt.visit() != visit && !found.contains(receipt)) {
             check(receipt, () -> {
                 if (restarts == unseenRestarts) {
-                    doubted.remove(receipt);
+                    found.add(receipt);
                 }
             });
         }
-        held.stream()
-                .filter(receipt -> receipt.batch().isEmpty())
-                .filter(asked::add)
-                .forEach(this::nameBatch);
     }
 
-    /** The check comes second, so that a batch from after a loss that an epoch shows is never taken for the receipt's. */
+    /** For one from an earlier build. The check comes second, so that a batch from after a loss that an epoch shows is never taken for the receipt's. */
     private void nameBatch(Receipt receipt) {
-        ports.log().findBatchOf(receipt, found -> {
-            if (found instanceof Result.Ok<Optional<Receipt.Batch>>(Optional<Receipt.Batch> batch) && batch.isEmpty()) {
+        ports.log().findBatchOf(receipt, result -> {
+            if (result instanceof Result.Ok<Optional<Receipt.Batch>>(Optional<Receipt.Batch> batch)
+                    && batch.isEmpty()) {
                 return;
             }
             asked.remove(receipt);
-            if (found instanceof Result.Ok<Optional<Receipt.Batch>>(Optional<Receipt.Batch> batch)) {
-                Receipt named = new Receipt(receipt.partition(), receipt.end(), batch);
+            if (result instanceof Result.Ok<Optional<Receipt.Batch>>(Optional<Receipt.Batch> batch)) {
+                Receipt named = new Receipt(receipt.partition(), receipt.end(), batch, newVisit(ports));
                 check(receipt, () -> holder.onSuperseded(receipt, Optional.of(named)));
             }
         });
@@ -142,10 +175,9 @@ public final class ReceiptWatch {
             check(receipt);
         } else if (now.leaderEpoch() > then.leaderEpoch()) {
             Position renewed = new Position(then.topicId(), then.offset(), now.leaderEpoch());
-            check(
-                    receipt,
-                    () -> holder.onSuperseded(
-                            receipt, Optional.of(new Receipt(receipt.partition(), renewed, Optional.empty()))));
+            Optional<Receipt.Batch> batch = receipt.batch().filter(_ -> unseenRestarts != 0);
+            Receipt next = new Receipt(receipt.partition(), renewed, batch, receipt.visit());
+            check(receipt, () -> holder.onSuperseded(receipt, Optional.of(next)));
         }
     }
 
@@ -157,14 +189,10 @@ public final class ReceiptWatch {
             checking.remove(receipt);
             if (result instanceof Result.Ok<Boolean>(Boolean lost)) {
                 if (lost) {
-                    doubted.remove(receipt);
-                    surveyed.remove(receipt);
                     holder.onLost(receipt);
                 } else {
                     onKept.run();
                 }
-            } else if (result instanceof Result.Failed<Boolean> failed && failed.fault() != Result.Fault.UNAVAILABLE) {
-                doubted.remove(receipt);
             }
         });
     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.migration.ManualLoop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
@@ -26,14 +27,17 @@ class UnseenRestartTest implements ReceiptWatch.Holder {
 
     private final ManualLoop loop = new ManualLoop();
     private final List<Receipt> lost = new ArrayList<>();
+    private final Ports ports = new Ports(loop, new OldBroker(), null, null, null, null, new Random(1));
+    private Runnable afterTrace = () -> {};
+    private int traces;
+    private int epoch;
     private long restarts;
     private int checks;
     private boolean cutBack;
 
     @Test
     void eachRestartCostsOneCheckWhichFindsALoss() {
-        new ReceiptWatch(new Ports(loop, new OldBroker(), null, null, null, null, new Random(1)), this)
-                .start(Duration.ofSeconds(1));
+        new ReceiptWatch(ports, this).start(Duration.ofSeconds(1));
         run();
         assertThat(checks).isZero();
 
@@ -50,22 +54,129 @@ class UnseenRestartTest implements ReceiptWatch.Holder {
 
     @Test
     void aReceiptThatALaterOneReplacesAfterARestartIsStillChecked() {
-        OwnReceipts own = new OwnReceipts(new Ports(loop, new OldBroker(), null, null, null, null, new Random(1)));
-        own.watch(Duration.ofSeconds(1));
+        OwnReceipts own = watching();
         own.add(RECEIPT);
 
         restarts++;
         cutBack = true;
-        own.add(new Receipt(RECEIPT.partition(), new Position(TOPIC, 8, 0), Optional.of(new Receipt.Batch(7, 5))));
+        own.add(later(own));
         run();
 
         assertThat(own.lost()).containsExactly(RECEIPT);
     }
 
     @Test
-    void aReceiptWithNoBatchGetsOneAndThenShowsALoss() {
-        OwnReceipts own = new OwnReceipts(new Ports(loop, new OldBroker(), null, null, null, null, new Random(1)));
+    void ifItIsStillThereTheLaterOneStandsForIt() {
+        OwnReceipts own = watching();
+        own.add(RECEIPT);
+        restarts++;
+        Receipt later = later(own);
+        own.add(later);
+        run();
+
+        assertThat(own.all()).containsExactly(later);
+        assertThat(checks).isEqualTo(1);
+    }
+
+    @Test
+    void whoeverTakesOverFromAPublisherThatDiesAtOnceFindsTheLoss() {
+        OwnReceipts dead = new OwnReceipts(ports);
+        restarts++;
+        dead.add(new Receipt(RECEIPT.partition(), RECEIPT.end(), RECEIPT.batch(), dead.visitOfAnswer(restarts)));
+        Receipts journal = new Receipts();
+        dead.takeForCommit(false).forEach(journal::add);
+        restarts++;
+        cutBack = true;
+        dead.add(later(dead));
+        dead.takeForCommit(false).forEach(journal::add);
+
+        OwnReceipts heir = watching();
+        run();
+        journal.all().forEach(heir::add);
+        run();
+
+        assertThat(heir.lost()).extracting(Receipt::end).containsExactly(RECEIPT.end());
+    }
+
+    @Test
+    void anAnswerThatMayBeFromBeforeARestartIsNotOfTheVisitAfterIt() {
+        OwnReceipts own = watching();
+        long whenSent = ++restarts;
+        restarts++;
+
+        assertThat(own.visitOfAnswer(whenSent)).isNotEqualTo(own.visitOfAnswer(restarts));
+    }
+
+    @Test
+    void aCrashRightAfterAnElectionIsSeen() {
+        OwnReceipts own = watching();
+        restarts++;
+        own.add(RECEIPT);
+        epoch++;
+        while (own.receipts().contains(RECEIPT)) {
+            loop.runFor(Duration.ofMillis(100).toNanos());
+        }
+
+        restarts++;
+        cutBack = true;
+        run();
+
+        assertThat(own.lost()).extracting(Receipt::batch).containsExactly(RECEIPT.batch());
+    }
+
+    @Test
+    void aCrashRightAfterASearchIsSeen() {
+        OwnReceipts own = watching();
+        restarts++;
+        search().forEach(found -> own.add(found.receipt()));
+
+        restarts++;
+        cutBack = true;
+        run();
+
+        assertThat(own.lost()).extracting(Receipt::batch).containsExactly(RECEIPT.batch());
+    }
+
+    @Test
+    void aSearchDuringWhichTheBrokerMayHaveRestartedBeginsAgain() {
+        restarts++;
+        afterTrace = () -> {
+            restarts++;
+            afterTrace = () -> {};
+        };
+
+        assertThat(search()).hasSize(1);
+        assertThat(traces).isEqualTo(2);
+    }
+
+    private List<EndSearch.Found> search() {
+        List<EndSearch.Found> all = new ArrayList<>();
+        EndSearch.run(
+                ports,
+                RECEIPT.partition(),
+                7,
+                Position.END,
+                result -> all.add(((Result.Ok<EndSearch.Found>) result).value()));
+        return all;
+    }
+
+    private OwnReceipts watching() {
+        OwnReceipts own = new OwnReceipts(ports);
         own.watch(Duration.ofSeconds(1));
+        return own;
+    }
+
+    private Receipt later(OwnReceipts own) {
+        return new Receipt(
+                RECEIPT.partition(),
+                new Position(TOPIC, 8, 0),
+                Optional.of(new Receipt.Batch(7, 5)),
+                own.visitOfAnswer(restarts));
+    }
+
+    @Test
+    void aReceiptWithNoBatchGetsOneAndThenShowsALoss() {
+        OwnReceipts own = watching();
         restarts++;
         own.add(new Receipt(RECEIPT.partition(), RECEIPT.end(), Optional.empty()));
         run();
@@ -74,7 +185,9 @@ class UnseenRestartTest implements ReceiptWatch.Holder {
         cutBack = true;
         run();
 
-        assertThat(own.lost()).containsExactly(RECEIPT);
+        assertThat(own.lost())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("visit")
+                .containsExactly(RECEIPT);
     }
 
     private void run() {
@@ -108,18 +221,26 @@ class UnseenRestartTest implements ReceiptWatch.Holder {
 
         @Override
         public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
-            then.accept(Result.ok(List.of(new Position(TOPIC, 8, 0))));
+            then.accept(Result.ok(List.of(new Position(TOPIC, 8, epoch))));
         }
 
         @Override
         public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
             checks++;
-            then.accept(Result.ok(cutBack && receipt.equals(RECEIPT)));
+            then.accept(Result.ok(cutBack && receipt.batch().equals(RECEIPT.batch())));
         }
 
         @Override
         public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
-            then.accept(Result.ok(RECEIPT.batch()));
+            then.accept(Result.ok(cutBack ? Optional.of(new Receipt.Batch(8, 0)) : RECEIPT.batch()));
+        }
+
+        @Override
+        public void traceProducer(
+                Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
+            traces++;
+            afterTrace.run();
+            then.accept(Result.ok(ProducerTrace.remembered(RECEIPT.end(), 4)));
         }
     }
 }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Set;
 
 /** Keeps the machine's other users from reading a job's files, and from planting their own among them. */
@@ -68,17 +67,26 @@ public final class PrivateFiles {
      */
     public static void requireFixedPlace(Path directory) throws IOException {
         Path program = program();
-        for (Path path : List.of(directory.toAbsolutePath(), directory.toRealPath())) {
-            Path above = path.getRoot();
-            for (Path name : path) {
-                if (!program.startsWith(above)) {
-                    requireOwn(above);
-                    if ((modeOf(above) & STICKY) == 0) {
-                        requireNoOtherWriter(above);
-                    }
+        // This comes first because it fails on a loop of links.
+        requireFixedWay(directory.toRealPath(), program);
+        requireFixedWay(directory.toAbsolutePath(), program);
+    }
+
+    private static void requireFixedWay(Path path, Path program) throws IOException {
+        Path above = path.getRoot();
+        for (Path name : path) {
+            if (!program.startsWith(above)) {
+                requireOwn(above);
+                if ((modeOf(above) & STICKY) == 0) {
+                    requireNoOtherWriter(above);
                 }
-                above = above.resolve(name);
             }
+            Path next = above.resolve(name);
+            if (Files.isSymbolicLink(next)) {
+                requireOwner(next, ownerOf(next, LinkOption.NOFOLLOW_LINKS));
+                requireFixedWay(above.resolve(Files.readSymbolicLink(next)), program);
+            }
+            above = next;
         }
     }
 

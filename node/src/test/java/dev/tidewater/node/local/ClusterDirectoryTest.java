@@ -71,6 +71,22 @@ class ClusterDirectoryTest {
     }
 
     @Test
+    void soIsOneWhoseLinkLeadsThroughALinkThatAnybodyCanReplace() throws IOException {
+        Path open = withMode(Files.createDirectory(root.resolve("open")), "rwxrwxrwx");
+        Files.createSymbolicLink(open.resolve("hop"), Files.createDirectory(root.resolve("mine")));
+        Path link = Files.createSymbolicLink(root.resolve("link"), Path.of("open/hop"));
+
+        for (Path place : List.of(link, link.resolve("cluster"))) {
+            assertThatThrownBy(() -> new ClusterDirectory(place).locked(() -> true))
+                    .hasMessageContaining("open, and so could");
+        }
+
+        withMode(open, "rwxr-xr-x");
+        assertThat(new ClusterDirectory(link.resolve("cluster")).locked(() -> true))
+                .isTrue();
+    }
+
+    @Test
     void aStickyDirectoryAboveWillDo() throws IOException {
         ClusterDirectory directory = new ClusterDirectory(root.resolve("open/cluster"));
         Files.setAttribute(Files.createDirectory(root.resolve("open")), "unix:mode", Integer.parseInt("1777", 8));

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.remedies;
 
+import dev.tidewater.engine.commit.EndSearch;
 import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.ReceiptWatch;
 import dev.tidewater.engine.commit.StampLifetimes;
@@ -10,7 +11,6 @@ import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
-import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Report;
@@ -182,11 +182,10 @@ public final class LostTails implements ReceiptWatch.Holder {
 
     /** A lost receipt stood for all that lay before it too, and that can yet be lost. A search gives a confirmed end. */
     private void watchWhatIsLeft(Receipt lost) {
-        context.ports().log().traceProducer(lost.partition(), NO_PRODUCER, Position.END, result -> {
-            if (result instanceof Result.Ok<ProducerTrace>(ProducerTrace trace)) {
-                Receipt left = new Receipt(lost.partition(), trace.end(), Optional.empty());
+        EndSearch.run(context.ports(), lost.partition(), NO_PRODUCER, Position.END, result -> {
+            if (result instanceof Result.Ok<EndSearch.Found>(EndSearch.Found(var _, Receipt left))) {
                 context.decisions().decide(new ControlEvent.TailsLeft(List.of(left), List.of()));
-            } else if (result instanceof Result.Failed<ProducerTrace> failed
+            } else if (result instanceof Result.Failed<EndSearch.Found> failed
                     && failed.fault() != Result.Fault.REFUSED) {
                 replaced.remove(lost);
             }
@@ -194,9 +193,8 @@ public final class LostTails implements ReceiptWatch.Holder {
     }
 
     private void survey(Partition output) {
-        context.ports().log().traceProducer(output, NO_PRODUCER, Position.END, result -> {
-            if (result instanceof Result.Ok<ProducerTrace>(ProducerTrace trace)) {
-                Receipt end = new Receipt(output, trace.end(), Optional.empty());
+        EndSearch.run(context.ports(), output, NO_PRODUCER, Position.END, result -> {
+            if (result instanceof Result.Ok<EndSearch.Found>(EndSearch.Found(var _, Receipt end))) {
                 context.decisions()
                         .decide(new ControlEvent.TailsLeft(List.of(end), List.of(), List.of(), List.of(output)));
                 surveying.remove(output);
