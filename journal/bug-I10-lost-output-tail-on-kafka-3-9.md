@@ -24,7 +24,7 @@ A receipt that an earlier build made may name no batch, and gets one at the firs
 
 ## Test
 `UnseenRestartTest` has a crash right after a search, right after an election, and one after which the publisher writes once and dies. Eight of its nine cases were seen to fail with these rules taken out.
-`LoneCopyIT.theReceiptOfASearchShowsALostTailOnKafka39` and `aLostTailIsSeenOnKafka39` cut the log of a real 3.9 broker.
+`LoneCopyIT.theReceiptOfASearchShowsALostTailOnKafka39` and `aLostTailIsSeenOnKafka39` cut the log of a real 3.9 broker. The first failed with the rules taken out.
 
 ## Attacked
 The first fix doubted only the receipts that were held when a new socket was noticed, and only in memory. So it missed those that a controller took over from a dead worker afterwards, as after a crash of one machine with both on it.

@@ -36,3 +36,5 @@ and while retention deleted everything. None gave a false loss.
 
 On 4.4, a partition's only broker was killed and started at once, 15 times, with a producer trying every few milliseconds: with sessions of 3 and 9 s, and with its controller in another process. The first new batch always had a later leader epoch.
 Kafka 4.1 to 4.3 were not run.
+
+`EmptiedVoter39IT` fails with the refusal taken out.
