@@ -106,6 +106,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [F2](bug-F2-backlog-fence-loop.md). A backlog of small zstd batches had a healthy worker fenced again and again
 - [C6](bug-C6-another-jobs-controller.md). A node took another job's controller for its own
 - [E3](bug-E3-idle-while-followers-stall.md). A partition whose followers had stalled passed for idle
+- [Y21](bug-Y21-kills-decide-the-watermark.md). Two kills in one call changed which events were late
 - [K14](bug-K14-compacted-input.md). Compaction of an input dropped acknowledged events
 - [F10](bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
 - [K34](bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
@@ -171,9 +172,15 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [D2](bug-D2-two-old-disks-of-five.md). Two old disks among five voters erased what the quorum had committed
 - [D3](bug-D3-torn-earlier-segment.md). A log with a torn segment before its last was taken to be whole
 - [D4](bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
+- [E12](bug-E12-idle-behind-slow-writes.md). A partition passes for idle while its events wait behind slow writes
 - [E2](bug-E2-trial-that-never-ends.md). A slow worker with new code could not join a busy job
 - [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md). A deposed broker made an idempotent producer write a batch twice
+- [E7](bug-E7-replace-journal-drops-receipts.md). After `replace-journal`, an output's loss of earlier results goes unseen
+- [E8](bug-E8-partial-old-file-is-overwritten.md). An old file with only part of a range is overwritten from a damaged store
 - [G1](bug-G1-trim-of-a-replaced-journal.md). A leader that woke from a freeze could trim a replaced journal
+- [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md). A worker missed a fence that lay at the offset of a lost commit
+- [G20](bug-G20-held-commit-lands-behind-the-fence.md). A commit that was held up landed behind a fence, and counted
+- [G24](bug-G24-claim-in-the-place-of-a-lost-record.md). A leader missed a claim that lay at the offset of a lost record
 - [G5](bug-G5-unchecked-outputs-fill-the-control-log.md). A large fleet that restarted could fill the control log with unchecked outputs
 - [G6](bug-G6-offline-output-and-a-lost-journal-tail.md). A journal's lost tail doubled results if an output stayed offline for over a minute
 - [G7](bug-G7-recovery-forgets-a-stop.md). `--recover-job` woke a job that had stopped for good
@@ -181,18 +188,25 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [H3](bug-H3-state-of-a-topic-that-was-compacted.md). Expired producer state is believed once compaction has been turned off
 - [H4](bug-H4-lagging-broker-hides-a-growth.md). A broker that is behind lets a job go on with an output's old number of partitions
 - [H5](bug-H5-controller-stopped-right-after-its-workers.md). An orderly stop leaves results in doubt if the controller is stopped right after the workers
+- [I4](bug-I4-slow-disks-close-brokers.md). Slow disks keep a cluster of `tidewater broker` from serving
 - [O2](bug-O2-many-carried-backlogs.md). Many fenced terms that had carried their backlogs could still fill a controller's memory
 - [P1](bug-P1-fresh-copy-of-the-store.md). A fresh copy of the store passed for it under a running worker, or on a new leader
 - [Q1](bug-Q1-copy-of-a-compacted-input.md). `savepoint copy-unread` copied what compaction had left, and said nothing
 - [Q2](bug-Q2-unfinished-copy-waived.md). `--skip-lost-input` also let a job start on an unfinished copy
+- [Q21](bug-Q21-followers-unwatched-between-reads.md). Followers went unwatched between two reads
 - [Q3](bug-Q3-middle-of-an-export.md). An import of only the middle of an export was called complete
 - [Q6](bug-Q6-one-failed-write-dropped-old-files.md). One failed write made a restarted worker drop its old files
+- [Q8](bug-Q8-replica-under-a-running-worker.md). An exact replica of the store passes for it under a running worker
 - [Q9](bug-Q9-shards-with-different-offsets.md). Shards that were given different files of offsets made a complete savepoint
 - [U2](bug-U2-changes-that-descriptions-missed.md). An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set
 - [U3](bug-U3-field-returns-by-another-path.md). A field that was given up could come back where its type was used a second time
+- [U4](bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
 - [X1](bug-X1-kills-block-a-sound-call.md). Kills could block a sound record, or decline a key's view, until an operator came
 - [X3](bug-X3-view-that-hangs-for-many-keys.md). A reader could still end a worker with each new key whose view hangs
 - [Z1](bug-Z1-stranger-copies-a-log.md). A stranger could copy logs from brokers, or give them forged ones
+- [Z11](bug-Z11-function-hides-a-changed-record.md). A function that caught its own exceptions hid a branch's change to a shared record
+- [Z13](bug-Z13-same-input-was-overruled.md). `--fresh-input` overruled `--same-input` in silence
+- [Z14](bug-Z14-unfinished-copy-of-another-savepoint.md). A job started on an unfinished copy that had been made for another savepoint
 - [Z2](bug-Z2-log-deleted-after-a-clean-stop.md). A log that was deleted after a clean stop could be elected while it caught up
 - [Z3](bug-Z3-handler-consumes-its-request.md). A service whose handler consumed its request was asked twice, and the second answer counted
 - [Z4](bug-Z4-timers-of-a-namesake.md). A removed operator's timers still fired if any state was named after it
@@ -201,6 +215,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [Z9](bug-Z9-protobuf-list-becomes-a-map.md). An upgrade could turn a repeated Protobuf field into a map, which drops repeats
 - [L8](bug-L8-first-address-only.md). A node tried only the first address of a broker's name
 - [R9](bug-R9-topic-slow-to-show.md). A controller exited, and said to create a topic that it had just created
+- [K51](bug-K51-kafka-3-9-and-lost-disks.md). On Kafka 3.9 an emptied voter cannot join, and a lone copy's lost tail cannot be seen
 - [F9](bug-F9-joining-while-an-output-is-offline.md). While any partition of any output is offline, a worker that joins processes nothing
 - [L7](bug-L7-clock-step-while-the-journal-is-lost.md). If a worker's clock was stepped while the journal was lost, `replace-journal` never ended
 - [R2](bug-R2-marks-grow-with-the-square.md). Marks alone keep a worker with many partitions from doing its work
@@ -215,27 +230,45 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [S6](bug-S6-view-of-a-huge-key.md). One read kept all that its view scanned in memory
 - [V5](bug-V5-timed-out-request-still-open.md). A request that timed out freed its place although it was still open
 - [K18](bug-K18-parked-inside-synchronized.md). A busy worker hung if a call was parked inside `synchronized`
+- [K42](bug-K42-hang-on-old-state.md). A call that hangs only on old state blocks a sound record
 - [R1](bug-R1-many-ranges.md). A worker with about 2,000 ranges processed nothing
 - [S7](bug-S7-copies-side-by-side.md). Calls of several ranges held their copies of large maps at once
 - [S5](bug-S5-long-map-keys.md). Long map keys filled the heap, unseen by the cache's budget
 - [S10](bug-S10-values-over-a-mebibyte.md). Values of a little over 1 MiB ran a worker out of memory after a failover
+- [K65](bug-K65-seed-10611728.md). The simulator's seed 10611728 does not catch up within its minute
 - [K43](bug-K43-sick-worker-keeps-its-ranges.md). A sick worker keeps its ranges
 - [K19](bug-K19-active-worker-with-no-ranges.md). A worker is left active with no ranges
 - [C12](bug-C12-unequal-failure-timeouts.md). Workers with a longer `failure-timeout` than the controller's are fenced for ever
 - [N9](bug-N9-dns-rebinding-with-insecure.md). With `--insecure`, a web page can read keys and rescale
 - [N11](bug-N11-local-kafka-admits-any-certificate.md). The Kafka of `up --secrets` admits any certificate of the authority
+- [K47](bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
 - [K48](bug-K48-clock-outside-the-certificate.md). A node whose clock is outside its certificate's dates exits
+- [K22](bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
 - [C13](bug-C13-clock-jump-stops-the-schedule.md). A forward jump of the leader's clock turns the schedule off
 - [C14](bug-C14-no-load-after-reset-input.md). After `reset-input` on a re-created topic, the load policy sees no load
 - [E1](bug-E1-no-collection-while-a-savepoint-waits.md). Nothing was collected while a savepoint waited for its cut
+- [E10](bug-E10-directories-above-a-cluster.md). The directories above a local cluster's are not checked
+- [E11](bug-E11-cluster-record-is-readable.md). Other users can read `cluster.json` in a directory that was open already
+- [E9](bug-E9-deletions-above-a-working-set.md). Deletions above a saved working set are not merged away within a day
+- [G21](bug-G21-trimmed-fence-in-the-place-of-a-lost-commit.md). A worker missed a fence in a lost commit's place once that was trimmed
+- [G22](bug-G22-lost-journal-tail-on-kafka-3-9.md). On Kafka 3.9 a failover took a restarted journal for one that could have lost nothing
+- [G23](bug-G23-needless-wait-for-last-batches.md). A failover waited for a worker that was known to be gone, and afresh under each leader
 - [G8](bug-G8-second-loss-of-an-output.md). An output's second, deeper loss went unnoticed
+- [H2](bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stayed good for too long if a node and the journal's broker shared a wrong clock
 - [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
+- [I10](bug-I10-lost-output-tail-on-kafka-3-9.md). On Kafka 3.9 an output's lost tail could go unreported
+- [I2](bug-I2-brokers-clock-blocks-a-new-worker.md). One broker's wrong clock stopped a job with a time to live once a worker restarted
+- [I3](bug-I3-leader-cut-from-an-output.md). A failover waits while the leading controller is cut off from an output's broker
+- [I5](bug-I5-lease-awaits-a-lost-tail.md). A broker whose copy of the quorum's log lost a long tail serves nobody for a while
 - [I6](bug-I6-files-that-nobody-deleted.md). A disk's probe, and late copies of the control state, were never deleted
 - [I7](bug-I7-no-leader-from-an-earlier-question.md). A first call to a distant broker could fail with "no leader"
 - [J1](bug-J1-sorted-sets-broke-sound-types.md). Sorting sets in JSON broke sound types
 - [J2](bug-J2-fingerprint-needs-a-hash.md). A flow with two branches failed on records with no usable hash
 - [M1](bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
 - [O1](bug-O1-expiry-that-cannot-be-read.md). A very short producer expiry that the job may not read leaves its outputs unguarded
+- [Q10](bug-Q10-two-readers-share-a-turn.md). Two readers of one partition shared a turn at very large batches
+- [Q20](bug-Q20-late-listing-sends-a-range-back.md). A late listing sent a sound range on its way back
+- [Q22](bug-Q22-faltering-follower-stops-idleness.md). A follower that faltered now and then kept a partition from going idle
 - [Q4](bug-Q4-spans-of-a-joined-range.md). A joined range held the spans of all its parts in memory at once
 - [Q5](bug-Q5-job-started-from-a-damaged-savepoint.md). A job started from a damaged savepoint, and stopped half way
 - [Q7](bug-Q7-untrue-answers-about-deleted-savepoints.md). Two untrue answers about deleted savepoints
@@ -244,18 +277,25 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [U5](bug-U5-wrong-controller-ready-at-first.md). A controller with other code said that it was ready until it had read the control log
 - [W1](bug-W1-readers-key-reaches-the-codec.md). A reader's key can make a trusting codec exhaust a node's heap
 - [X2](bug-X2-move-waits-for-an-unrelated-fence.md). A move held requests back for 11.5 s after a change of leader, or a fence elsewhere
+- [X21](bug-X21-lone-new-worker-is-never-used.md). A job that was short of workers did not use its only one with new code
+- [X22](bug-X22-codec-that-differs-in-each-process.md). A codec with a constant that differs in each process grew the control state for ever
 - [X4](bug-X4-trial-refuses-a-codec-that-encrypts.md). The trial refused an unchanged codec that encrypts
 - [Y1](bug-Y1-assignments-pile-up.md). Assignments piled up in the leader while the control log took no writes
 - [Y2](bug-Y2-leader-alone-with-dead-workers.md). A leader that was cut off with only dead workers kept the lead
+- [Y22](bug-Y22-replace-journal-waits-for-a-handler.md). A lost journal could not be replaced while a handler hung
 - [Y3](bug-Y3-clock-set-back-undoes-a-rescale.md). A clock that was set back undid an operator's rescale
+- [Y4](bug-Y4-worker-cut-from-its-input.md). A worker that alone cannot read its input keeps its ranges
 - [Y5](bug-Y5-probes-by-name-refused.md). A node with `--insecure` refused probes that came by an unlisted name
 - [Y6](bug-Y6-connection-during-a-renewal.md). A connection that was accepted during a renewal kept the removed authority
 - [Z10](bug-Z10-zstd-windows-outside-the-heap.md). Very large zstd batches can take over 500 MB outside a worker's heap
+- [Z12](bug-Z12-sets-that-only-their-field-can-write.md). A set could not be written if its elements needed their field's annotations
 - [Z6](bug-Z6-fifth-partition-starves.md). Four partitions with very large batches could keep a fifth waiting for ever
 - [Z8](bug-Z8-idle-buffers-of-large-values.md). Values of 4 MB in several ranges ran a worker out of memory after a failover
+- [G11](bug-G11-offline-output-asked-for-every-term.md). An offline output was asked again and again for every fenced term
 - [F11](bug-F11-no-verdict-without-a-savepoint.md). `tidewater chaos --job shop` gave no verdict if no savepoint was completed
 - [F12](bug-F12-no-verdict-after-expired-output.md). `tidewater chaos` could end in `expired-output` with no verdict
 - [K59](bug-K59-milder-quota.md). The `quota` fault had been made milder
+- [K60](bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
 - [K61](bug-K61-lost-objects-on-fresh-workers.md). `lost-objects` tested only workers that had just restarted
 - [K62](bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
 - [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
@@ -267,31 +307,14 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [L11](bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
 - [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
 - [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
-- [E6](bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
-- [E7](bug-E7-replace-journal-drops-receipts.md). After `replace-journal`, an output's loss of earlier results goes unseen
-- [E8](bug-E8-partial-old-file-is-overwritten.md). An old file with only part of a range is overwritten from a damaged store
-- [I4](bug-I4-slow-disks-close-brokers.md). Slow disks keep a cluster of `tidewater broker` from serving
 - [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
-- [Q8](bug-Q8-replica-under-a-running-worker.md). An exact replica of the store passes for it under a running worker
-- [U4](bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
-- [K51](bug-K51-kafka-3-9-and-lost-disks.md). On Kafka 3.9 an emptied voter cannot join, and a lone copy's lost tail cannot be seen
 - [L5](bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
 - [K36](bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
-- [K42](bug-K42-hang-on-old-state.md). A call that hangs only on old state blocks a sound record
-- [K65](bug-K65-seed-10611728.md). The simulator's seed 10611728 does not catch up within its minute
 - [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
-- [K47](bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
-- [K22](bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
-- [E10](bug-E10-directories-above-a-cluster.md). The directories above a local cluster's are not checked
-- [E11](bug-E11-cluster-record-is-readable.md). Other users can read `cluster.json` in a directory that was open already
 - [E5](bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
-- [E9](bug-E9-deletions-above-a-working-set.md). Deletions above a saved working set are not merged away within a day
-- [H2](bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stays good for too long if a node and the journal's broker share a wrong clock
-- [I2](bug-I2-brokers-clock-blocks-a-new-worker.md). One broker's wrong clock stops a job with a time to live once a worker restarts
-- [I3](bug-I3-leader-cut-from-an-output.md). A failover waits while the leading controller is cut off from an output's broker
-- [I5](bug-I5-lease-awaits-a-lost-tail.md). A broker whose copy of the quorum's log lost a long tail serves nobody for a while
-- [Y4](bug-Y4-worker-cut-from-its-input.md). A worker that alone cannot read its input keeps its ranges
-- [K60](bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
+- [E6](bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
+- [X20](bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md). Notes that did not fit blocked an upgraded job after a crash or a merge
+- [Y20](bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K67](bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
 - [K68](bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
