@@ -23,7 +23,7 @@ The broker's heartbeats still arrive, so Kafka leaves it the leader of its parti
 No proof that comes from the quorum's leader will do. In Kafka's source the answer to a heartbeat waits until all that is pending has been committed, so it needs the same flushes. A leader that has been deposed
 unknown to itself answers too, and a paused node wakes as just such a leader, with its own broker to ask it. And with a delay of 350 ms we found the quorum without any leader for most of the time.
 
-What E4 needs is only that nobody has succeeded this broker. So a broker whose lease is half gone asks those who could: the unfenced brokers, and the replicas of its partitions that Kafka counts as complete.
+What E4 needs is only that nobody has succeeded this broker. So a broker whose lease is half gone asks those who could: the unfenced brokers, and all the replicas of its partitions.
 It names the offset of the metadata that it has applied. A `Pledger` answers only if its broker has been elected to nothing beyond that offset. It then holds back, for a second, any update that elects its broker.
 The gate is open while the broker has its lease, or the `Pledges` of them all, each counted from the asking. None of this touches a disk.
 
@@ -41,7 +41,7 @@ The table was made again, with a delay of 1 s added. Each cell is one run, and t
 **What it cost.** Brokers have a new exchange, over UDP on the number of their clients' port, which `--peer-secret` signs. An election comes up to a second later if a broker has just asked, which no broker does while the quorum commits quickly.
 Without a secret, a stranger can cause that delay too, once for each election. Where UDP is blocked, or another broker is of an earlier build, only the lease counts, as before.
 
-A broker that is down but not yet fenced gives no pledge. The others then wait for the quorum, as E4 means them to, since they cannot tell it from a successor.
+A broker that is down gives no pledge. The others then wait for the quorum, as E4 means them to, since they cannot tell it from a successor.
 
 ## Test
 `DeposedLeaderIT.brokersThatNobodyHasDeposedServeHoweverSlowlyTheQuorumCommits` has every commit linger for 1.5 s, and without pledges its broker never serves. It replaces the expected failure in `LeaseTest`, which asked of the lease alone what the lease cannot safely give.
@@ -53,5 +53,4 @@ with the second waiting in its socket. In half of the rounds the other two were 
 
 In five rounds, one at 200 ms and all from 300 ms, no successor took a write within 20 s, and the delay was lifted for the election. Pledges keep a slow cluster serving, but a failover still needs the quorum.
 
-A broker that is fenced or unknown, and so is not asked, gets into a partition's in-sync replicas only through a leader that knows of it. An unclean election, which is off by default, can skip that step.
-The old leader then goes on answering for as long as the others pledge. This was found by reading, and not run.
+At first a fenced replica was asked only if it was in sync, which is [I20](bug-I20-pledges-and-an-unclean-election.md).

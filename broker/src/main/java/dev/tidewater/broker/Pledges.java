@@ -75,7 +75,7 @@ final class Pledges implements MetadataPublisher {
         image = newImage;
     }
 
-    /** A fenced broker can be elected only where Kafka still counts its replica as complete. */
+    /** A fenced broker can be elected only where it has a replica, which an unclean election does not need to be in sync. */
     private Set<Integer> successorsIn(MetadataImage applied) {
         Set<Integer> brokers = new HashSet<>();
         for (BrokerRegistration broker : applied.cluster().brokers().values()) {
@@ -86,8 +86,7 @@ final class Pledges implements MetadataPublisher {
         for (TopicImage topic : applied.topics().topicsById().values()) {
             for (PartitionRegistration partition : topic.partitions().values()) {
                 if (partition.leader == id) {
-                    Arrays.stream(partition.isr).forEach(brokers::add);
-                    Arrays.stream(partition.elr).forEach(brokers::add);
+                    Arrays.stream(partition.replicas).forEach(brokers::add);
                 }
             }
         }

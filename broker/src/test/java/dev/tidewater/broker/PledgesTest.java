@@ -3,7 +3,15 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.MetadataProvenance;
+import org.apache.kafka.image.loader.SnapshotManifest;
 import org.junit.jupiter.api.Test;
 
 class PledgesTest {
@@ -23,6 +31,24 @@ class PledgesTest {
         assertThat(pledges.areHeld()).isTrue();
         pledges.require(Set.of(2, 3, 4));
         assertThat(pledges.areHeld()).isFalse();
+    }
+
+    @Test
+    void aReplicaThatIsOutOfSyncIsAskedTooSinceAnUncleanElectionCanChooseIt() {
+        Uuid topic = Uuid.randomUuid();
+        MetadataDelta delta =
+                new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
+        delta.replay(new TopicRecord().setName("in").setTopicId(topic));
+        delta.replay(new PartitionRecord()
+                .setTopicId(topic)
+                .setLeader(1)
+                .setReplicas(List.of(1, 2, 3))
+                .setIsr(List.of(1, 2)));
+
+        pledges.onMetadataUpdate(
+                delta, delta.apply(MetadataProvenance.EMPTY), new SnapshotManifest(MetadataProvenance.EMPTY, 0));
+
+        assertThat(pledges.successors()).containsExactlyInAnyOrder(2, 3);
     }
 
     @Test
