@@ -8,7 +8,7 @@
 - [Seed 784039](warm-up-on-real-input.md) caught up too late.
 - At `6bfbb9f`, seeds 7310001 (`--operations`) and 7310003 (`--disasters --tls`) had not caught up 120 s after a storm of four minutes. Both were working through a backlog, on four cores, and caught up with every answer right once the load had stopped.
 
-At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-checks.md#runs-of-tidewater-chaos) on crowded cores. Their stores were too large at rest, which the fix of K20 may have mended. Both were [run again](promise-checks.md#runs-of-tidewater-chaos) after it, on three crowded cores, and P7 held in both. Seed 9401 still failed P5, and seed 9404 was late in the drill with a slow follower. Neither delay was traced.
+At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-checks.md#runs-of-tidewater-chaos) on crowded cores. Their stores were too large at rest, which the fix of K20 may have mended. Both were [run again](promise-checks.md#runs-of-tidewater-chaos) after it, on three crowded cores, and P7 held in both. Seed 9401 still failed P5, and seed 9404 was late in the drill with a slow follower. Both [were traced](#the-two-runs-whose-records-were-kept).
 
 `WarmUpTest.inputThatComesLateReachesEveryStageAndItsTimersButNoService` timed out three times at a load average of about 200. The warm-up's threads have the lowest priority, so we think that they starved. It takes about 25 s otherwise.
 
@@ -16,6 +16,16 @@ At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-che
 
 ## Cause
 It is not known. A failure of P7 like the first has since been traced to [E1](bug-E1-no-collection-while-a-savepoint-waits.md), but the first's record is gone. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
+
+### The two runs whose records were kept
+They were made before runs recorded how busy their cores were.
+
+**Starvation very likely explains seed 9401.** In about 150 s after its storm the workers logged 122 stalls of their event loops, of 48 s in all, and two were fenced for silence with no fault under way.
+The storm ended with every worker fenced and a broker just restarted, and no range had an owner for the first 30 s of the wait. Then the ledger got 350 to 560 results a second, with no gap, and from 70 s on `status` named no problem.
+The last stages were still behind at the limit, and did ten times as much a second once the load had stopped. Nothing was stuck.
+
+**It does not explain seed 9404.** Its workers logged three stalls in the drill, of 0.8 s in all. One of them published almost nothing for over a minute, which is [E20](bug-E20-silence-when-commits-slow-down.md).
+After that, two outputs took only small batches, about one in five seconds. The 378 late results of seed 5 may have had the same cause.
 
 ## Fix
 Every run of `tidewater chaos` now records each second how busy its cores were, and how much of that was its own work. The verdict gives both for the whole run, and for the wait of each goal that was missed.
