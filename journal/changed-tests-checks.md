@@ -11,7 +11,7 @@ The run had 13 such exits. One was of the code that renames a field, and 12 were
 The rule does not look at the reason for a refusal. Nor would it notice a worker that had been admitted and then exited as refused, where it should exit with 0. Neither could hide a wrong answer.
 
 ## Changed for K60, K63, K67 and K68
-These have had no second reader yet.
+This is what their author said. [A second reader](#the-second-reading) found two of them weaker in one case each.
 
 | change | why it is no weaker |
 | --- | --- |
@@ -20,3 +20,17 @@ These have had no second reader yet.
 | The trap `frozen-through-replace` pads the journal, and loads the job for at most 30 s first. | It used to wait up to 400 s for commits to reach the offset, and missed in two runs of six. The worker still wakes with the journal ending just where it expects, and a miss is still reported. |
 | Brokers in a run with operations look for expired producers every second. | Only `compacted-and-forgotten` lowers the expiry from a day. |
 | `--operations` goes with `--disasters`, without the three losses of output. | That pair used to be refused. |
+
+## The second reading
+Somebody who wrote none of those changes read them against `8f8842b8`. The two tightenings below are that reader's own, and each only adds the old condition to the new one.
+
+| change | verdict |
+| --- | --- |
+| `RequestChecker` | **It was weaker in one way, and is tightened.** The engine's word that a call began again was enough, so a bug that restarted a healthy call would have passed. That word now only names the key, and the excuse needs the exception or the early retry, as it used to. `aCallThatBeginsAgainWithoutHavingFailedIsNotExcused` tests it. What a release excuses lies within the old excuse. |
+| `BalanceTest.assertRescaledWell` | **It was weaker in one row, and is tightened.** In the row that may be read 2.1 times, a plan that met the limit of 1.5 got the wider band too. It now needs both the row and the miss. The other rows were as strict as before. |
+| `ExactlyOnceChecker` | Stricter: it only adds a condition to the excuse. A later allowance no longer covers all that an earlier one does, so spending the oldest first could raise a false alarm, but cannot hide a repeat. The reader added one more condition, [the producer](bug-K67-checkers-that-excuse-too-much.md). |
+| `OwnershipChecker` | Stricter. Its limit is the old one when the journal is not waived, and never higher when it is. |
+| `frozen-through-replace` | As strict in what it demands, and a miss still fails the run. It is a milder case when nobody uses the padded partition, but such a run used to give no verdict at all. No build has ever failed this trap, so nobody has seen that it can catch its bug. |
+| `shifted-clock.c` | As strict. The time of day is shifted as before, and the second shift is zero outside `suspension`, where both additions then do nothing. |
+| the brokers' check for expired producers | As strict. It changes how soon a producer is forgotten once it has expired, and no checker's excuse. |
+| `--operations` with `--disasters` | No run that used to be possible has changed, and naming one of the three losses is still refused. |

@@ -112,8 +112,8 @@ class BalanceTest {
     private static void assertRescaledWell(Fleet fleet, int partitions, int mostSources, double mostTimesRead) {
         int workers = fleet.workers.size();
         assertThat(fleet.moved()).isLessThan(1.02 * 0.375);
-        // A plan that is known to miss the limit on reads has used the wide band to get near it.
-        boolean readsMissed = mostTimesRead > 1.5;
+        // A plan that may miss the limit on reads, and does, has used the wide band to get near it.
+        boolean readsMissed = mostTimesRead > 1.5 && partitions > workers && fleet.timesRead() > 1.5;
         assertThat(fleet.busiest()).isLessThan(readsMissed ? 1.15 : 1.1);
         assertThat(fleet.owners()).isEqualTo(workers);
         assertThat(fleet.mostSources()).isLessThanOrEqualTo(mostSources);

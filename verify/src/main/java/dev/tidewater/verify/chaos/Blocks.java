@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -223,15 +224,21 @@ record Blocks(Operator operator) {
         });
     }
 
-    /** A log that starts just at the offset no longer shows where a new leader began. */
     private boolean isConfirmedByKafka(TopicPartition partition, String cause) {
+        return isConfirmed(
+                cause,
+                producer -> operator.kafka().remembers(partition, producer),
+                offset -> operator.kafka().hasGapFrom(partition, offset));
+    }
+
+    /** A log that starts just at the offset no longer shows where a new leader began. */
+    static boolean isConfirmed(String cause, LongPredicate remembers, LongPredicate hasGapFrom) {
         Matcher said = FORGOTTEN.matcher(cause);
         if (!said.lookingAt()) {
             return false;
         }
         long from = Math.max(0, Long.parseLong(said.group(2)) - (said.group(3) == null ? 0 : 1));
-        return !operator.kafka().remembers(partition, Long.parseLong(said.group(1)))
-                && operator.kafka().hasGapFrom(partition, from);
+        return !remembers.test(Long.parseLong(said.group(1))) && hasGapFrom.test(from);
     }
 
     /** Each of the dead workers' terms may be blocked on each output, and they need not all show at once. */

@@ -165,11 +165,20 @@ final class LedgerSimulation extends Simulation {
             if (entry.headers().contains(new Header("truncated", "true"))) {
                 world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
             }
-            if (exactlyOnce.check(result)) {
+            if (exactlyOnce.check(result, () -> isResent(partition, offset))) {
                 order.check(partition, result);
                 reads.check(result);
             }
         });
+    }
+
+    private boolean isResent(Partition partition, long offset) {
+        return resumptions.hasResumed(
+                partition,
+                cluster.kafka()
+                        .partitions(partition.topic())
+                        .get(partition.index())
+                        .producerAt(offset));
     }
 
     private void storm(long nanos) {

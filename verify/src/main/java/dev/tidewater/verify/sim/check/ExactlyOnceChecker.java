@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,11 @@ public final class ExactlyOnceChecker {
 
     /** Returns false for a repeat that was allowed. */
     public boolean check(LedgerResult result) {
+        return check(result, () -> true);
+    }
+
+    /** @param isResent whether this copy comes from a producer, and in a partition, that a remedy has named */
+    public boolean check(LedgerResult result, BooleanSupplier isResent) {
         boolean first = switch (result) {
             case LedgerResult.Total(String key, Line line) -> {
                 requireTrue(line, key.equals(line.key()));
@@ -90,13 +96,13 @@ public final class ExactlyOnceChecker {
         if (first) {
             published.computeIfAbsent(seriesOf(result), _ -> new ArrayList<>()).add(identityOf(result));
         }
-        if (!first && !replacesALostCopy(result) && !spendAllowance(result)) {
+        if (!first && !replacesALostCopy(result) && !(isResent.getAsBoolean() && spendAllowance(result))) {
             throw new Violation("P1", result + " was published twice");
         }
         return first;
     }
 
-    /** The oldest allowance goes first, since a later one covers all that it does. */
+    /** The oldest allowance goes first, since resends come in the order of their remedies. */
     private boolean spendAllowance(LedgerResult result) {
         for (Allowance allowance : allowedRepeats.getOrDefault(result.topic(), List.of())) {
             if (allowance.records > 0 && allowance.covers(result)) {

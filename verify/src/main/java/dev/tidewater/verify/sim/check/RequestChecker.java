@@ -34,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P16: a request to a service is one that a single pass over the log would make. A worker makes a key's requests in order, one at
@@ -94,6 +95,11 @@ public final class RequestChecker {
         // Replaced and not cleared, so that a late reply changes only what it was counted in.
         private Set<String> waitingKeys = new HashSet<>();
         private Map<String, Integer> inFlight = new HashMap<>();
+
+        // The engine names a blocked call's key before its exception, and that of an early retry after saying that it
+        // is one.
+        private @Nullable String begunAgain;
+        private boolean retriesEarly;
 
         Watch(String host, Ports ports) {
             this.host = host;
@@ -178,19 +184,31 @@ public final class RequestChecker {
             made.removeIf(step -> keys.test(step.key()));
         }
 
+        /** That a call begins again only names the key. It is no excuse unless that call has failed. */
+        private void excuseFailedCall() {
+            allowRepeats(key -> key.equals(begunAgain));
+            begunAgain = null;
+        }
+
         @Override
         public void sawCallBeginAgain(byte[] key) {
-            allowRepeats(Codecs.STRING.decode(key, 0, key.length)::equals);
+            begunAgain = Codecs.STRING.decode(key, 0, key.length);
+            if (retriesEarly) {
+                retriesEarly = false;
+                excuseFailedCall();
+            }
             ports.witness().sawCallBeginAgain(key);
         }
 
         @Override
         public void sawJobThrow(Throwable error) {
+            excuseFailedCall();
             ports.witness().sawJobThrow(error);
         }
 
         @Override
         public void saw(Rare rare) {
+            retriesEarly |= rare == Rare.FAILED_CALL_RETRIED_EARLY;
             ports.witness().saw(rare);
         }
 

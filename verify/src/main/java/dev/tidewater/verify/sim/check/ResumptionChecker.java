@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
@@ -9,6 +10,8 @@ import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Coverage;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Violation;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,9 +22,12 @@ import java.util.regex.Pattern;
 public final class ResumptionChecker {
     private static final Pattern PRICE = Pattern.compile("may (duplicate|lose) up to (\\d+) record");
 
+    private record Writer(String topic, int partition, long producerId) {}
+
     private final Coverage coverage;
     private final SimKafka kafka;
     private final ExactlyOnceChecker exactlyOnce;
+    private final Set<Writer> resumed = new HashSet<>();
 
     public ResumptionChecker(Coverage coverage, SimKafka kafka, ExactlyOnceChecker exactlyOnce) {
         this.coverage = coverage;
@@ -33,9 +39,16 @@ public final class ResumptionChecker {
         if (event instanceof ControlEvent.RemedyApplied(AppliedRemedy applied)
                 && applied.remedy() instanceof Remedy.ResumeOutput remedy) {
             allow(remedy, applied.consequence());
-        } else if (event instanceof ControlEvent.OutputResumed resumed) {
-            requireNeeded(resumed.resumption());
+        } else if (event instanceof ControlEvent.OutputResumed(Term _, Resumption resumption)) {
+            requireNeeded(resumption);
+            Partition partition = resumption.partition();
+            resumed.add(new Writer(partition.topic(), partition.index(), resumption.producerId()));
         }
+    }
+
+    /** Whether an operator has had this producer go on in this partition. No remedy excuses what another repeats. */
+    public boolean hasResumed(Partition partition, long producerId) {
+        return resumed.contains(new Writer(partition.topic(), partition.index(), producerId));
     }
 
     private void allow(Remedy.ResumeOutput remedy, String consequence) {

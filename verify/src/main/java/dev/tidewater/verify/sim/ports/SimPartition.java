@@ -504,6 +504,10 @@ public final class SimPartition {
                 .toList();
     }
 
+    public long producerAt(long offset) {
+        return batches.get(firstEndingAfter(batches, offset)).producerId();
+    }
+
     /** Whether the batch at an offset begins with a sequence that its producer had used here before. */
     public boolean hasRepeatAt(long offset) {
         int index = firstEndingAfter(batches, offset);

@@ -71,6 +71,16 @@ class CheckersTest {
     }
 
     @Test
+    void aRemedyDoesNotExcuseWhatAnotherProducerRepeats() {
+        ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
+        checker.check(total(1));
+        checker.allowRepeats(total(1).topic(), 1);
+
+        assertThatThrownBy(() -> checker.check(total(1), () -> false)).hasMessageContainingAll("P1", "twice");
+        assertThat(checker.check(total(1), () -> true)).isFalse();
+    }
+
+    @Test
     void aRemedyDoesNotExcuseADeadLetterThatAnotherOfItsKeyHadFollowed() {
         ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
         checker.check(deadLetter(30));

@@ -68,6 +68,16 @@ class RequestCheckerTest {
     }
 
     @Test
+    void aCallThatBeginsAgainWithoutHavingFailedIsNotExcused() {
+        worker.sawCallBeginAgain(Codecs.STRING.encode("1"));
+        worker.saw(Rare.FAILED_CALL_RETRIED_EARLY);
+        worker.sawCallBeginAgain(Codecs.STRING.encode("0"));
+
+        ask("0");
+        assertThatThrownBy(() -> ask("1")).hasMessageContainingAll("P16", "repeated");
+    }
+
+    @Test
     void aReleaseExcusesOnlyTheKeysOfItsRange() {
         worker.onMessage(new Message.Handover("", Checkpoint.empty(new Epoch(1), Range.whole(0), 0), Optional.empty()));
 
