@@ -3,10 +3,11 @@ package dev.tidewater.engine.commit;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Moment;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
- * How long a publisher may act on evidence that a partition lacks a batch. If every search outlasted its evidence, nothing
- * would ever be sent, so then the evidence keeps longer. One slow search does not show that, since a pause of this process
+ * How long a publisher may act on evidence that a partition lacks a batch. If every commit or search outlasted its evidence, nothing
+ * would ever be sent, so then the evidence keeps longer. One slow one does not show that, since a pause of this process
  * looks the same, and what was found before a pause is truly old.
  */
 final class EvidenceLifetime {
@@ -15,6 +16,9 @@ final class EvidenceLifetime {
     private final Loop loop;
     private long keepsNanos = USUAL_NANOS;
     private boolean lastSearchWasSlow;
+
+    /** When a slow commit counted, if no quick one has since. */
+    private OptionalLong slowCommitNanos = OptionalLong.empty();
 
     EvidenceLifetime(Loop loop) {
         this.loop = loop;
@@ -30,6 +34,20 @@ final class EvidenceLifetime {
         if (loop.nanos() - evidence.moment().nanos() <= USUAL_NANOS) {
             keepsNanos = USUAL_NANOS;
             lastSearchWasSlow = false;
+        }
+    }
+
+    /** Two commits that were on their way together count as one, since one pause makes both slow. */
+    void onCommitCounted(Evidence sealed) {
+        long sealedNanos = sealed.moment().nanos();
+        long tookNanos = loop.nanos() - sealedNanos;
+        if (tookNanos <= USUAL_NANOS) {
+            slowCommitNanos = OptionalLong.empty();
+        } else if (slowCommitNanos.isEmpty()) {
+            slowCommitNanos = OptionalLong.of(loop.nanos());
+        } else if (sealedNanos - slowCommitNanos.getAsLong() >= 0 && tookNanos > keepsNanos) {
+            keepsNanos *= 2;
+            slowCommitNanos = OptionalLong.of(loop.nanos());
         }
     }
 

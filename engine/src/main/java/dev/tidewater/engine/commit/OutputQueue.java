@@ -142,7 +142,11 @@ final class OutputQueue {
             begun = true;
             progressNanos = ports.loop().nanos();
             evidence.ifPresent(lifetime::onUsed);
-            proceed();
+            if (evidence.filter(lifetime::isOver).isPresent() && isNeverSent()) {
+                awaitCommit();
+            } else {
+                proceed();
+            }
         }
     }
 
@@ -158,6 +162,7 @@ final class OutputQueue {
     /** A commit is evidence for every partition, whether or not it has outputs for it. */
     void onCommitCounted() {
         Optional<Evidence> latest = unfenced.get();
+        latest.ifPresent(lifetime::onCommitCounted);
         commitsAreInTime = latest.isPresent() && !lifetime.isOver(latest.get());
         if (awaitingCommit) {
             awaitingCommit = false;
@@ -357,17 +362,25 @@ final class OutputQueue {
      * behind others. If the latest commit is too old to show that, the next one comes sooner than a search and its fence check.
      */
     private void proceedOnLatestCommit() {
-        boolean neverSent = backlog.dropPublished() && unansweredThrough <= backlog.nextSequence();
+        boolean neverSent = isNeverSent();
         Optional<Evidence> latest = unfenced.get();
         if (neverSent && latest.isPresent()) {
             evidence = latest;
             if (commitsAreInTime && lifetime.isOver(latest.get())) {
-                awaitingCommit = true;
-                fenceCheck.whenPassed(this::onCommitCounted);
+                awaitCommit();
                 return;
             }
         }
         proceed();
+    }
+
+    private boolean isNeverSent() {
+        return backlog.dropPublished() && unansweredThrough <= backlog.nextSequence();
+    }
+
+    private void awaitCommit() {
+        awaitingCommit = true;
+        fenceCheck.whenPassed(this::onCommitCounted);
     }
 
     /**
@@ -478,6 +491,9 @@ final class OutputQueue {
         fenceCheck.whenPassed(() -> {
             lifetime.onSearchEnded(searchBegan);
             evidence = Optional.of(searchBegan.confirmed(ports));
+            if (lifetime.isOver(searchBegan) && isAlone() && isNeverSent()) {
+                evidence = unfenced.get();
+            }
             proceed();
         });
     }

@@ -1,0 +1,32 @@
+# E20. A worker published nothing for a minute when its commits slowed down
+
+**Fixed.** Rank 3, outage.
+
+## How it showed
+`tidewater chaos --job shop --operations`, [seed 9404](promise-checks.md#runs-of-tidewater-chaos), failed P15 in the drill with a slow follower. Each write took about 4.8 s, and a commit that waits behind another write takes twice that.
+The brokers' segments show that one worker wrote just one batch, of four records, with a stamp between the 27th and the 88th second of the drill, over all its partitions. Its next batches held up to 3,587 records each.
+Its log names a stall that lasted about 70 s. The later stages waited for it, and five of their outputs had no result for 45 s or more.
+
+## Cause
+A batch leaves only on evidence that is under ten seconds old. A commit that takes about that long is no such evidence, so the queue searches and then waits for a fence check, which takes up to two commits more.
+By then the search is too old as well. `EvidenceLifetime` does not count the first slow search, and then only doubles the lifetime after each. So three or four rounds pass in which nothing is sent.
+One quick commit puts the lifetime back to ten seconds, so it can all happen again.
+
+The real run logs none of these steps, so there this is inferred from the gap's length and from its being the same in every partition. The simulator shows it.
+
+| every write takes | longest time with no result | with a lifetime of 60 s |
+| --- | ---: | ---: |
+| 9 s | 47 s | 11 s |
+| 11 s | 89 s | 23 s |
+
+## Fix
+Records that a worker has never sent now wait for the next commit if their own was too slow, and need no search. If a search has been made and has grown old, they go on the latest commit.
+The lifetime also doubles when a commit outlasts it that was sealed after another slow one had counted. So one pause still lengthens nothing.
+
+A quick commit still puts the lifetime back, but that now costs one more commit, and not several searches. A batch is stamped with the time of its evidence as before, so the guards of [B3](bug-B3-held-back-batch.md) and [K24](bug-K24-skipped-record-comes-late.md) are untouched.
+No format has changed.
+
+The longest time with no result is now 8, 20, 32 and 34 s for writes of 6, 9, 10 and 11 s. The lifetime only doubles with each commit, so for writes of 25 s it is 112 s, which is between four and five writes.
+
+## Test
+`SlowCommitsTest.resultsGoOnComingWhenAWriteTakes` allows four writes' time with no result. It fails for 9 and 11 s without the fix. The run on real processes has not been repeated.
