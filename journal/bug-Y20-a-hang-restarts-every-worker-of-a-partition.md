@@ -17,7 +17,7 @@ None has been built. The fix of A2 stays, since without it events are wrongly la
 - It could give up after a short time and believe the record. Timing would then say which events are late (PR32), and the thread would still be lost.
 - It could make the call in another process, which can be ended. That keeps both promises, and is the direction. Another thread is not enough, since it shares the heap and cannot be stopped.
 
-A record that has hung in this way gives no time to the ranges that read it while the hang stands, even if `retry-record` or an upgrade later lets it through. Events behind it may then count that the log would make late. None is made late by it.
+What such a hang does to the watermark is [Y30](bug-Y30-ranges-differ-after-a-hang.md).
 
 ## Test
 `DeadlyDryCallsTest.aFunctionThatHangsBeforeItUsesItsContextCostsOneRestart` is expected to fail. Its set-up checks that no worker is restarted twice, that the hang is named, and that the other range goes on.

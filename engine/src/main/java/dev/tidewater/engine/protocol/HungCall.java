@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
  * @param fatal whether it did not hang, but has ended two processes
  * @param ahead whether it did that ahead of its turn, on state that earlier calls could still change. Then only that is forbidden
  * @param pauseMillis unless it is 0, the call is run again by itself after this long, since those processes may have been killed
+ * @param lifted whether the call may be run after all, so that all that is left is that its record gives no time
  */
 public record HungCall(
         @Field(1) CallSite site,
@@ -23,15 +25,41 @@ public record HungCall(
         @Field(5) List<String> stack,
         @Field(value = 60, optional = true) boolean fatal,
         @Field(value = 61, optional = true) boolean ahead,
-        @Field(value = 63, optional = true) long pauseMillis) {
+        @Field(value = 63, optional = true) long pauseMillis,
+        @Field(value = 140, optional = true) boolean lifted) {
     private static final int FRAMES_IN_A_STATUS = 3;
 
     /** Each key whose view hangs costs a worker, and a reader chooses the keys. */
     private static final int KEYS_THAT_STOP_ALL_VIEWS = 3;
 
+    public HungCall(
+            CallSite site,
+            String build,
+            boolean inTimestamp,
+            long timeoutMillis,
+            List<String> stack,
+            boolean fatal,
+            boolean ahead,
+            long pauseMillis) {
+        this(site, build, inTimestamp, timeoutMillis, stack, fatal, ahead, pauseMillis, false);
+    }
+
+    public static HungCall timeless(CallSite site) {
+        return new HungCall(site, "", true, 0, List.of(), false, false, 0, true);
+    }
+
+    /**
+     * What stands of it after a retry, and for other builds. Some ranges may have passed the record without its time, and all must agree on
+     * which events are late.
+     */
+    public Optional<HungCall> remainder() {
+        return inTimestamp && !isPause() ? Optional.of(timeless(site)) : Optional.empty();
+    }
+
     /** Whether the other, once logged, would keep nothing more from being run than this does. */
     public boolean covers(HungCall other) {
-        return site.equals(other.site)
+        return !lifted
+                && site.equals(other.site)
                 && build.equals(other.build)
                 && (inTimestamp || !other.inTimestamp)
                 && (!ahead || other.ahead)

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
  * @param writers all code that may have written its state
  * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
  * @param publisher empty if it was imported, or taken by a build that did not keep this
+ * @param timeless the records that hung as their time was read, and that some parts may have passed without it
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -33,9 +34,22 @@ public record Savepoint(
         @Field(5) List<Input> inputs,
         @Field(6) List<JobSchema> writers,
         @Field(7) List<Checkpoint> parts,
-        @Field(70) Optional<Publisher> publisher) {
+        @Field(70) Optional<Publisher> publisher,
+        @Field(140) List<Timeless> timeless) {
     public static final WireFormat<Savepoint> FORMAT =
             new WireFormat<>(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
+
+    public Savepoint(
+            SavepointId id,
+            String job,
+            String label,
+            long takenMillis,
+            List<Input> inputs,
+            List<JobSchema> writers,
+            List<Checkpoint> parts,
+            Optional<Publisher> publisher) {
+        this(id, job, label, takenMillis, inputs, writers, parts, publisher, List.of());
+    }
 
     /** Of a job about whose results nothing is known. */
     public Savepoint(
@@ -73,6 +87,12 @@ public record Savepoint(
             this(stage, topic, isInternal, partitions, Optional.empty());
         }
     }
+
+    /** A record of a stage's input that moves no watermark. */
+    public record Timeless(
+            @Field(1) String stage,
+            @Field(2) int partition,
+            @Field(3) long offset) {}
 
     /** One partition of a stage's input. */
     public record Place(Input input, int partition) {}

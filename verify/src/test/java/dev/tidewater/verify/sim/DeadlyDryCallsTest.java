@@ -6,17 +6,23 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.worker.CallWatch;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.engine.worker.call.CallTrace;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.world.Timeline;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +92,88 @@ class DeadlyDryCallsTest extends StagedCounts {
     }
 
     @Test
+    void rangesAgreeOnWhatIsLateAfterARetry() {
+        hangAndMend();
+
+        cluster.workers().forEach(Machine::kill);
+        order(new Remedy.RetryRecord(CallSite.ofRecord(INPUT, new Partition(INPUT, 0), 1)));
+        restart(cluster.machines());
+        pass(60);
+
+        assertNoneIsLateUntilALaterRecord();
+    }
+
+    @Test
+    void rangesAgreeOnWhatIsLateAfterAnUpgrade() {
+        hangAndMend();
+
+        cluster.deploy(() -> new Cluster.Build(cluster.job(), "mended", Assertions::fail), (_, _) -> {});
+        restart(cluster.workers());
+        pass(60);
+
+        assertNoneIsLateUntilALaterRecord();
+    }
+
+    @Test
+    void rangesAgreeOnWhatIsLateInAJobThatStartsFromASavepoint() throws IOException {
+        hangAndMend();
+        operator.client().save("", _ -> {});
+        pass(20);
+        SavepointId id = new Catalog(cluster.store().connect("operator"))
+                .list()
+                .getFirst()
+                .manifest()
+                .orElseThrow()
+                .id();
+        cluster.machines().forEach(Machine::losePower);
+        pass(20);
+        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal()).forEach(cluster.kafka()::empty);
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+
+        cluster.startFrom(
+                new Origin(id, JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).allowingRepeats());
+        rescaleToOne();
+        pass(30);
+
+        assertNoneIsLateUntilALaterRecord();
+    }
+
+    @Test
+    void rangesAgreeOnWhatIsLateIfOnlyOneWorkerHangs() {
+        fate.set(() -> {
+            fate.set(() -> {});
+            hang();
+        });
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+        order(new Remedy.RetryRecord(CallSite.ofRecord(INPUT, new Partition(INPUT, 0), 1)));
+        pass(60);
+
+        long late = only(LATE).extent().end();
+        assertThat(restarts).isOne();
+        assertThat(late + counts().size()).isEqualTo(2 + KEYS);
+        KnownBug.expectFailure("Y30", "late events", () -> assertThat(late).as("late events").isIn(0L, (long) KEYS));
+    }
+
+    @Test
+    void aRetriedCallThatHangsAgainBlocksItsRangeAgain() {
+        hangAndMend();
+        fate.set(this::hang);
+        Remedy retry = new Remedy.RetryRecord(CallSite.ofRecord(INPUT, new Partition(INPUT, 0), 1));
+        int before = restarts;
+
+        order(retry);
+        pass(300);
+        assertThat(restarts).isEqualTo(before + 1);
+        assertThat(problems()).anyMatch(problem -> problem.contains("hung on the record at offset 1"));
+        fate.set(() -> {});
+        order(retry);
+        pass(60);
+
+        assertNoneIsLateUntilALaterRecord();
+    }
+
+    @Test
     void killsOfBothWorkersInThatCallDoNotChangeWhichEventsAreLate() {
         fate.set(() -> {
             if (restarts < 2) {
@@ -117,6 +206,30 @@ class DeadlyDryCallsTest extends StagedCounts {
         assertThat(counts()).hasSize(1 + KEYS);
         assertThat(only(REJECTS).extent().end()).isOne();
         assertThat(problems()).isEmpty();
+    }
+
+    /** Leaves Eve's range before her record, and the other past it. */
+    private void hangAndMend() {
+        fate.set(this::hang);
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+        assertThat(counts().size()).isBetween(2, KEYS);
+        fate.set(() -> {});
+    }
+
+    private void assertNoneIsLateUntilALaterRecord() {
+        assertThat(only(LATE).extent().end()).as("late events").isZero();
+        assertThat(counts()).hasSize(2 + KEYS);
+        assertThat(problems()).isEmpty();
+
+        send("ann", 0);
+        IntStream.range(0, KEYS).forEach(key -> send("k" + key, -5_000));
+        pass(10);
+        assertThat(only(LATE).extent().end()).isEqualTo(KEYS);
+    }
+
+    private void hang() {
+        throw new SimLoop.Hang();
     }
 
     private void sendEvesRecordAndOlderOnes() {

@@ -103,9 +103,19 @@ public sealed interface ControlEvent {
     @Case(31)
     record CallHung(@Field(1) HungCall call) implements ControlEvent {}
 
-    /** The calls that hung here are forgotten, because the job is past them or an operator wants them tried again. */
+    /**
+     * The calls that hung here are forgotten, because the job is past them or an operator wants them tried again.
+     *
+     * @param retried if so, their {@linkplain HungCall#remainder remainder} stands
+     */
     @Case(32)
-    record HangCleared(@Field(1) CallSite site) implements ControlEvent {}
+    record HangCleared(
+            @Field(1) CallSite site,
+            @Field(value = 141, optional = true) boolean retried) implements ControlEvent {
+        public HangCleared(CallSite site) {
+            this(site, false);
+        }
+    }
 
     /** The job's store is the one that has this marker, or a later one. */
     @Case(25)

@@ -134,10 +134,18 @@ public final class ControlState {
             case ControlEvent.RemedyApplied(AppliedRemedy applied) -> remedies = remedies.with(applied);
             case ControlEvent.RemedySpent(long nonce) -> remedies = remedies.withSpent(nonce);
             case ControlEvent.CallHung(HungCall call) -> hungCalls.add(call);
-            case ControlEvent.HangCleared(CallSite site) ->
-                hungCalls.removeIf(call -> call.site().equals(site));
+            case ControlEvent.HangCleared(CallSite site, boolean retried) -> clearHang(site, retried);
             case ControlEvent.Restated restated -> restore(restated);
         }
+    }
+
+    private void clearHang(CallSite site, boolean retried) {
+        Optional<HungCall> remainder = hungCalls.stream()
+                .filter(call -> retried && call.site().equals(site))
+                .flatMap(call -> call.remainder().stream())
+                .findFirst();
+        hungCalls.removeIf(call -> call.site().equals(site));
+        remainder.ifPresent(hungCalls::add);
     }
 
     /** A state of its own, which no log is behind yet. */

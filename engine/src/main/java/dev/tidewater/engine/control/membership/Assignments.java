@@ -196,7 +196,8 @@ public final class Assignments {
     /** Other code gets its own try, which is how an upgrade frees a range. */
     private List<HungCall> hungCallsFor(Member member, List<Grant> grants) {
         return state.hungCalls().stream()
-                .filter(call -> call.build().equals(member.code().build()))
+                .flatMap(call ->
+                        call.build().equals(member.code().build()) ? Stream.of(call) : call.remainder().stream())
                 .filter(call -> call.site().isView()
                         || grants.stream()
                                 .anyMatch(grant -> state.layout()

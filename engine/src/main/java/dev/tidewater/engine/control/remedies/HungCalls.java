@@ -78,7 +78,7 @@ public final class HungCalls {
                 .filter(call -> call.site().isView())
                 .map(call -> whatIsDeclinedFor(call) + " are declined, since " + call.explain());
         Stream<String> others = state.hungCalls().stream()
-                .filter(call -> !call.site().isView() && !call.ahead())
+                .filter(call -> !call.site().isView() && !call.ahead() && !call.lifted())
                 .filter(call -> !state.remedies().isSkipping(call.site()))
                 .filter(call -> (call.isPause() && call.inTimestamp())
                         || sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
@@ -95,7 +95,8 @@ public final class HungCalls {
 
     Assessment assess(Remedy.RetryRecord retry) {
         CallSite site = retry.site();
-        if (!hasHung(site)) {
+        if (state.hungCalls().stream()
+                .noneMatch(call -> !call.lifted() && call.site().equals(site))) {
             return new Assessment.Refused("no call has hung on " + site
                     + ", or it has been retried since. A call that throws is tried again without this command");
         }
@@ -105,12 +106,12 @@ public final class HungCalls {
         return new Assessment.Possible(
                 "The job's code is run again for " + site + ". If it hangs again, all of that worker's ranges wait for"
                         + " call-timeout, and the worker exits. All state is kept.",
-                () -> clear(site));
+                () -> retry(site));
     }
 
     void tick() {
         state.hungCalls().stream()
-                .filter(this::isOver)
+                .filter(call -> isOver(call) && !(isSaving() && call.lifted()))
                 .map(HungCall::site)
                 .toList()
                 .forEach(this::clear);
@@ -127,17 +128,28 @@ public final class HungCalls {
     /** The log clears a whole site, so whatever else stands there is logged again. */
     private void endPause(HungCall over) {
         List<HungCall> others = state.hungCalls().stream()
-                .filter(call -> call.site().equals(over.site()) && !call.equals(over))
+                .filter(call -> call.site().equals(over.site()) && !call.equals(over) && !call.lifted())
                 .toList();
-        clear(over.site());
+        retry(over.site());
         pausedNanos.remove(over);
         others.forEach(this::log);
     }
 
+    private void retry(CallSite site) {
+        if (hasHung(site)) {
+            context.decisions().decide(new ControlEvent.HangCleared(site, true));
+        }
+    }
+
     void clear(CallSite site) {
         if (hasHung(site)) {
-            context.decisions().decide(new ControlEvent.HangCleared(site));
+            context.decisions().decide(new ControlEvent.HangCleared(site, isSaving()));
         }
+    }
+
+    /** A savepoint may have been cut before a record that gives no time, so its manifest must still learn of that. */
+    private boolean isSaving() {
+        return state.savingUnderWay().isPresent();
     }
 
     private void log(HungCall call) {

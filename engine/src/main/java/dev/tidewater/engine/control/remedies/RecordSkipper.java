@@ -60,7 +60,7 @@ final class RecordSkipper {
                 .flatMap(tenure -> roster.statusOf(tenure).flatMap(RangeStatus::blockedOn).stream())
                 .toList();
         boolean hasHung = context.state().hungCalls().stream()
-                .anyMatch(call -> call.site().equals(site));
+                .anyMatch(call -> !call.lifted() && call.site().equals(site));
         if (skip.force() || hasHung || blockers.contains(site) || stuck.sites().anyMatch(site::equals)) {
             return Optional.empty();
         }

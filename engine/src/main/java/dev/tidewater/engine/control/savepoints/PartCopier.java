@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -146,7 +147,14 @@ final class PartCopier {
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
                 saving.parts(),
-                Optional.of(new Savepoint.Publisher(outputs(), stops)));
+                Optional.of(new Savepoint.Publisher(outputs(), stops)),
+                state.hungCalls().stream()
+                        .filter(call -> call.remainder().isPresent())
+                        .map(HungCall::site)
+                        .map(site -> new Savepoint.Timeless(
+                                site.stage(), site.partition().index(), site.offset()))
+                        .distinct()
+                        .toList());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

@@ -13,8 +13,11 @@ import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.Catalog;
@@ -84,6 +87,7 @@ public final class Restoration {
                                 found.skips()
                                         .forEach(skip ->
                                                 context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
+                                keepTimeless(context, savepoint, layout, found.modes());
                                 then.run();
                             };
                             Repeats repeats = new Repeats(context, site, layout);
@@ -108,6 +112,21 @@ public final class Restoration {
                         layout,
                         starts,
                         new Provenance(Optional.of(savepoint.id()), writersOf(savepoint, origin), Optional.empty())));
+    }
+
+    /** In another topic the same offsets are other records. */
+    private static void keepTimeless(
+            LeaderContext context, Savepoint savepoint, Layout layout, List<StageStart.Mode> modes) {
+        List<String> stages =
+                savepoint.inputs().stream().map(Savepoint.Input::stage).toList();
+        for (Savepoint.Timeless record : savepoint.timeless()) {
+            int stage = stages.indexOf(record.stage());
+            if (modes.get(stage) == StageStart.Mode.RESUME) {
+                Partition partition = layout.locate(layout.firstPartitionOf(stage) + record.partition());
+                CallSite site = CallSite.ofRecord(record.stage(), partition, record.offset());
+                context.decisions().decide(new ControlEvent.CallHung(HungCall.timeless(site)));
+            }
+        }
     }
 
     /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. */

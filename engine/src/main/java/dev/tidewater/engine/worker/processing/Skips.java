@@ -62,13 +62,14 @@ public final class Skips {
 
     boolean forbidsAhead(CallSite site) {
         return find(site).isPresent()
-                || hungCalls.stream().anyMatch(call -> call.site().equals(site));
+                || hungCalls.stream()
+                        .anyMatch(call -> !call.lifted() && call.site().equals(site));
     }
 
     /** One that was fatal only ahead of its turn does not count, since it may have done so on state that it never has in its turn. */
     Optional<HungCall> hangAt(CallSite site) {
         return hungCalls.stream()
-                .filter(call -> !call.ahead() && call.site().equals(site))
+                .filter(call -> !call.ahead() && !call.lifted() && call.site().equals(site))
                 .findFirst();
     }
 
