@@ -152,7 +152,8 @@ class DeadlyDryCallsTest extends StagedCounts {
         long late = only(LATE).extent().end();
         assertThat(restarts).isOne();
         assertThat(late + counts().size()).isEqualTo(2 + KEYS);
-        KnownBug.expectFailure("Y30", "late events", () -> assertThat(late).as("late events").isIn(0L, (long) KEYS));
+        KnownBug.expectFailure(
+                "Y30", "late events", () -> assertThat(late).as("late events").isIn(0L, (long) KEYS));
     }
 
     @Test
