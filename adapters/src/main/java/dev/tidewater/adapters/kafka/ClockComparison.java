@@ -1,10 +1,11 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Result;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -14,21 +15,16 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class ClockComparison {
     private final Connections connections;
     private final BrokerClock ownClocks;
-    private final Consumer<Result<List<Long>>> then;
-    private final List<Long> distancesMillis = new ArrayList<>();
-    private int unanswered;
+    private final Consumer<Result<List<ClockGap>>> then;
 
-    ClockComparison(Connections connections, BrokerClock ownClocks, Consumer<Result<List<Long>>> then) {
+    ClockComparison(Connections connections, BrokerClock ownClocks, Consumer<Result<List<ClockGap>>> then) {
         this.connections = connections;
         this.ownClocks = ownClocks;
         this.then = then;
     }
 
     void start(List<Leader> leaders, byte[] record) {
-        unanswered = leaders.size();
-        if (leaders.isEmpty()) {
-            then.accept(Result.ok(List.of()));
-        }
+        ClockGap.Tally tally = new ClockGap.Tally(leaders.size(), then);
         Moment sent = ownClocks.moment();
         for (Leader leader : leaders) {
             TimeRequests.send(
@@ -36,18 +32,18 @@ final class ClockComparison {
                     leader,
                     Lane.ADMIN,
                     Batches.ofOne(record, sent.wallMillis()),
-                    result -> onAnswer(result, sent));
+                    result -> tally.add(gapIn(result, sent)));
         }
     }
 
-    private void onAnswer(Result<PartitionProduceResponse> result, Moment sent) {
-        if (result instanceof Result.Ok<PartitionProduceResponse>(PartitionProduceResponse answer)
-                && answer.errorCode() == Errors.NONE.code()
-                && answer.logAppendTimeMs() != RecordBatch.NO_TIMESTAMP) {
-            distancesMillis.add(ownClocks.mostDistanceMillis(answer.logAppendTimeMs(), sent));
+    private Optional<ClockGap> gapIn(Result<PartitionProduceResponse> result, Moment sent) {
+        if (!(result instanceof Result.Ok<PartitionProduceResponse>(PartitionProduceResponse answer))
+                || answer.errorCode() != Errors.NONE.code()) {
+            return Optional.empty();
         }
-        if (--unanswered == 0) {
-            then.accept(Result.ok(List.copyOf(distancesMillis)));
-        }
+        return Optional.of(
+                answer.logAppendTimeMs() == RecordBatch.NO_TIMESTAMP
+                        ? ClockGap.UNKNOWN
+                        : ownClocks.gapTo(answer.logAppendTimeMs(), sent));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
@@ -108,7 +109,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
-    public void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
+    public void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
         ClockComparison comparison = new ClockComparison(connections, clock, io.onLoop(then));
         io.submit(() ->
                 routes.findAfresh(new Partition(topic, 0), _ -> comparison.start(routes.leadersOf(topic), record)));

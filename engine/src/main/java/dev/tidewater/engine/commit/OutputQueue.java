@@ -76,6 +76,9 @@ final class OutputQueue {
     /** The records before this sequence may have been written by requests that were never answered. */
     private long unansweredThrough;
 
+    /** The leader epoch that the first of those requests went to. */
+    private int firstUnansweredEpoch;
+
     /** Copies of the records before this sequence are being watched for. */
     private long watchedThrough;
 
@@ -303,6 +306,9 @@ final class OutputQueue {
             }
             case Result.Failed<Position> failed -> {
                 if (failed.fault() == Result.Fault.UNAVAILABLE) {
+                    if (unansweredThrough <= backlog.nextSequence()) {
+                        firstUnansweredEpoch = ports.log().lastEpochPublishedTo(partitionOfFloor());
+                    }
                     unansweredThrough = Math.max(
                             unansweredThrough,
                             backlog.nextSequence() + request.batch().count());
@@ -451,6 +457,7 @@ final class OutputQueue {
                 && unansweredThrough > backlog.nextSequence()
                 && end.topicId().equals(floor.topicId())
                 && end.leaderEpoch() == floor.leaderEpoch() + 1
+                && firstUnansweredEpoch == floor.leaderEpoch()
                 && ports.log().lastEpochPublishedTo(partitionOfFloor()) == floor.leaderEpoch();
     }
 

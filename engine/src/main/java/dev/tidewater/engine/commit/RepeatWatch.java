@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -21,7 +22,8 @@ import java.util.stream.Collectors;
  * nothing else refuses them, so all that the job can do is to say where one has been written.
  *
  * <p>It asks for the partitions' ends, which is cheap. Under a new leader it asks whether the producer is known. While it is not,
- * no copy has come. Once it is, the batches since the last look tell whether that is because of a copy.
+ * no copy has come. Once it is, the batches since the last look tell whether that is because of a copy. A restart that an old broker
+ * may have made without an election counts as a new leader.
  */
 public final class RepeatWatch {
     /** Commits and the control log restate them all. Beyond this many, the oldest are given up. */
@@ -49,19 +51,40 @@ public final class RepeatWatch {
         /** No copy lies before this. Its leader remembers the producer, unless that is {@link #forgotten}. */
         Position clearThrough;
 
+        /** Where the log is known to have ended after it had the records, and under the same leader. */
+        OptionalLong settledOffset = OptionalLong.empty();
+
+        long unseenRestarts;
         boolean forgotten;
         boolean busy;
         long lookedNanos;
 
-        Watched(LateCopy copy, long nanos) {
+        Watched(LateCopy copy, long nanos, long unseenRestarts) {
             this.copy = copy;
+            this.unseenRestarts = unseenRestarts;
             this.sinceNanos = nanos;
             this.lookedNanos = nanos;
             this.clearThrough = copy.after();
         }
 
-        boolean isSafeUnder(Position end) {
+        /** @param end one that was read after the copy was noted, and that none of the original records can lie behind */
+        void settleAt(Position end) {
+            Position after = copy.after();
+            if (settledOffset.isEmpty()
+                    && end.topicId().equals(after.topicId())
+                    && end.leaderEpoch() == after.leaderEpoch()
+                    && end.offset() >= after.offset()) {
+                settledOffset = OptionalLong.of(end.offset());
+            }
+        }
+
+        LateCopy sought() {
+            return settledOffset.isPresent() ? copy.alsoInItsEpochFrom(settledOffset.getAsLong()) : copy;
+        }
+
+        boolean isSafeUnder(Position end, long restarts) {
             return !forgotten
+                    && restarts == unseenRestarts
                     && end.topicId().equals(clearThrough.topicId())
                     && end.leaderEpoch() == clearThrough.leaderEpoch();
         }
@@ -83,7 +106,9 @@ public final class RepeatWatch {
             watched.keySet().retainAll(new HashSet<>(copies));
             copies.stream()
                     .map(copy -> watched.computeIfAbsent(
-                            copy, _ -> new Watched(copy, ports.loop().nanos())))
+                            copy,
+                            _ -> new Watched(
+                                    copy, ports.loop().nanos(), ports.log().unseenRestarts())))
                     .sorted(Comparator.comparingLong(each -> each.lookedNanos))
                     .collect(Collectors.groupingBy(
                             each -> each.copy.partition().topic(), TreeMap::new, Collectors.toList()))
@@ -110,7 +135,10 @@ public final class RepeatWatch {
                             for (Watched each : all) {
                                 long ageNanos = beganNanos - each.sinceNanos;
                                 boolean isLastLook = ageNanos > wait.toNanos();
-                                Optional<Position> safeEnd = endIn(ends, each).filter(each::isSafeUnder);
+                                Optional<Position> safeEnd = endIn(ends, each)
+                                        .filter(end -> each.isSafeUnder(
+                                                end, ports.log().unseenRestarts()));
+                                safeEnd.ifPresent(each::settleAt);
                                 safeEnd.ifPresent(end -> each.clearThrough = end);
                                 if ((safeEnd.isPresent() && isLastLook) || ageNanos > LONGEST_WATCH.toNanos()) {
                                     expired.add(each.copy);
@@ -134,17 +162,19 @@ public final class RepeatWatch {
         each.busy = true;
         each.lookedNanos = ports.loop().nanos();
         looking++;
-        LateCopy copy = each.copy;
+        LateCopy copy = each.sought();
+        long restarts = ports.log().unseenRestarts();
         ports.log().traceProducer(copy.partition(), copy.producerId(), Position.END, result -> {
             if (!(result instanceof Result.Ok<ProducerTrace>(ProducerTrace trace))) {
                 endLook(each);
             } else if (!trace.remembered()) {
-                onClear(each, trace, isLastLook);
+                each.settleAt(trace.end());
+                onClear(each, trace, restarts, isLastLook);
             } else {
                 ports.log().findRepeats(copy, each.clearThrough, found -> {
                     if (found instanceof Result.Ok<List<LateCopy.Repeat>>(List<LateCopy.Repeat> repeats)) {
                         repeats.forEach(holder::onRepeat);
-                        onClear(each, trace, isLastLook);
+                        onClear(each, trace, restarts, isLastLook);
                     } else {
                         endLook(each);
                     }
@@ -153,8 +183,9 @@ public final class RepeatWatch {
         });
     }
 
-    private void onClear(Watched each, ProducerTrace trace, boolean isLastLook) {
+    private void onClear(Watched each, ProducerTrace trace, long restarts, boolean isLastLook) {
         endLook(each);
+        each.unseenRestarts = restarts;
         each.clearThrough = trace.end();
         each.forgotten = !trace.remembered();
         if (isLastLook) {

@@ -68,9 +68,9 @@ public final class BrokerClock {
         }
     }
 
-    /** How far this machine's clock can be from one that has just stamped a request. */
-    public long mostDistanceMillis(long stampMillis, Moment sent) {
-        return Math.max(Math.abs(stampMillis - sent.wallMillis()), Math.abs(stampMillis - moment().wallMillis()));
+    /** The gap to a clock that has just stamped a request. */
+    public ClockGap gapTo(long stampMillis, Moment sent) {
+        return new ClockGap(stampMillis - moment().wallMillis(), stampMillis - sent.wallMillis());
     }
 
     /** A broker found a batch's stamp too far from its own time, which does not say by how much. */

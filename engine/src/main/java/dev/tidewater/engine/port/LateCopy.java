@@ -20,6 +20,12 @@ public record LateCopy(
             @Field(2) long firstOffset,
             @Field(3) long lastOffset) {}
 
+    /** The same, for a watcher who knows that all the records lie before an offset. A batch from there on repeats them under any leader. */
+    public LateCopy alsoInItsEpochFrom(long offset) {
+        return new LateCopy(
+                partition, producerId, lastSequence, new Position(after.topicId(), offset, after.leaderEpoch() - 1));
+    }
+
     /**
      * Whether a batch of the producer is such a copy. Only a new leader, or a new topic, can have forgotten the producer in time.
      *

@@ -156,7 +156,7 @@ public final class Lifetime {
         }
 
         @Override
-        public void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
+        public void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
             outer.log().compareClocks(topic, record, whileAlive(then));
         }
 

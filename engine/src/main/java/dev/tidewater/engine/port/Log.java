@@ -64,10 +64,10 @@ public interface Log {
 
     /**
      * Appends a record once for each broker that leads part of one of a job's own topics. For each that answers, it tells how far that
-     * broker's clock can be from this machine's, in milliseconds either way. It has no effect on {@link #nowMillis}.
+     * broker's clock is from this machine's. Once most agree, it leaves out the rest. It has no effect on {@link #nowMillis}.
      */
-    default void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
-        then.accept(Result.ok(List.of()));
+    default void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
+        then.accept(Result.ok(List.of(ClockGap.NONE)));
     }
 
     /** Says which client quota is delaying this process's calls, or did a few seconds ago, and how to raise it. */

@@ -133,6 +133,15 @@ final class WorkerTerm implements Exchange.Handler {
         Pulse pulse = new Pulse(facilities);
         Committer committer =
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
+        JobClock clock = new JobClock(
+                ports.loop(),
+                ports.log()::nowMillis,
+                () -> committer.counted() > 0,
+                ports.log()::roughnessMillis,
+                JobClock.isUsedBy(job));
+        byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
+        this.clockPoll = new ClockPoll(
+                ports.loop(), clock, then -> ports.log().compareClocks(topics.journal(), probe, then), this::wake);
         Inputs inputs = new Inputs(
                 ports,
                 settings,
@@ -141,13 +150,8 @@ final class WorkerTerm implements Exchange.Handler {
                 stage -> PartitionCheck.Stake.of(job.stages().get(stage)),
                 stage -> job.stages().get(stage).acceptsCompaction(),
                 committer::roundNanos,
-                committer::earliestMillis,
+                () -> committer.earliestMillis(clock.lowestMillis()),
                 this::wake);
-        JobClock clock = new JobClock(
-                ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0, ports.log()::roughnessMillis);
-        byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
-        this.clockPoll =
-                new ClockPoll(ports.loop(), clock, then -> ports.log().compareClocks(topics.journal(), probe, then));
         Stages stages = new Stages(
                 job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
@@ -395,9 +399,13 @@ final class WorkerTerm implements Exchange.Handler {
         long deadlineNanos =
                 sortedNanos + Math.clamp(WORK_PER_SORT * (sortedNanos - startNanos), STEP_NANOS, LONGEST_STEP_NANOS);
         boolean more = false;
+        boolean knowsTheTime = !workshop.stages().clock().awaitsPoll();
         for (HeldRange range : inTurn) {
             workshop.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
-            if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range) && !cuts.isPaused(range)) {
+            if (knowsTheTime
+                    && workshop.committer().hasRoom()
+                    && snapshots.hasRoomFor(range)
+                    && !cuts.isPaused(range)) {
                 more |= range.process(startNanos, deadlineNanos);
             }
         }

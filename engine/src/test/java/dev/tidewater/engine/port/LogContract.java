@@ -207,10 +207,11 @@ public abstract class LogContract extends BasicLogContract {
         extent(journal);
         Log ahead = logWithClockOffBy(Duration.ofHours(2));
 
-        List<Long> distances = valueOf(settle(then -> ahead.compareClocks(journal.topic(), new byte[1], then)));
+        List<ClockGap> gaps = valueOf(settle(then -> ahead.compareClocks(journal.topic(), new byte[1], then)));
 
-        assertThat(distances).hasSize(1);
-        assertThat(distances.getFirst()).isBetween(7_199_000L, 7_230_000L);
+        assertThat(gaps).hasSize(1);
+        assertThat(-gaps.getFirst().leastMillis()).isBetween(7_199_000L, 7_230_000L);
+        assertThat(-gaps.getFirst().mostMillis()).isBetween(7_170_000L, 7_201_000L);
         assertThat(ahead.nowMillis()).isGreaterThan(nowMillis() + 7_000_000);
     }
 

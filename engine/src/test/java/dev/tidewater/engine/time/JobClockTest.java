@@ -33,7 +33,8 @@ class JobClockTest {
             },
             () -> START + elapsedMillis + (knowsBrokersTime ? brokersSkew : ownSkew),
             () -> knowsBrokersTime,
-            () -> roughnessMillis);
+            () -> roughnessMillis,
+            false);
 
     @ParameterizedTest
     @CsvSource({"-5000, 0, true", "-5000, 5000, false", "-60000, 5000, true", "5000, 5000, true", "-500, 0, false"})

@@ -33,6 +33,7 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
@@ -668,6 +669,81 @@ class TimeUnderFaultsTest {
         send("bob", now());
         runSeconds(10);
         assertThat(published).containsExactly("out ann", "out bob");
+    }
+
+    /** The machine that the worker shares with its journal's broker is set two hours ahead, or was so when the worker started. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "false, false", "true, true", "true, false"})
+    void aWrongClockThatTheJournalsBrokerSharesExpiresNoStateAndFiresNoTimer(boolean restarts, boolean thirdAnswers) {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        send("ann", now());
+        runSeconds(2);
+        cluster.kafka().grow(Cluster.TOPICS.journal(), 16);
+        if (!thirdAnswers) {
+            cluster.kafka().partitions(Cluster.TOPICS.journal()).get(14).requireKeys();
+        }
+
+        setSharedClock(2 * HOUR, restarts);
+        runSeconds(5);
+        send("ann", now());
+        send("bob", now());
+        runSeconds(30);
+        if (restarts) {
+            assertThat(published).containsExactly("out ann");
+            assertThat(problems()).anyMatch(problem -> problem.contains("7200 s ahead of the brokers'"));
+        } else {
+            assertThat(published).containsExactly("out ann", "out bob");
+        }
+
+        setSharedClock(0, false);
+        runSeconds(10);
+        assertThat(published).containsExactly("out ann", "out bob");
+        assertThat(problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClockThatTheJournalsBrokerSharesAndIsBehindShortensNoTimeToLive(boolean restarts) {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        cluster.kafka().grow(Cluster.TOPICS.journal(), 16);
+
+        setSharedClock(-2 * HOUR, restarts);
+        runSeconds(5);
+        send("ann", now());
+        runSeconds(20);
+        setSharedClock(0, false);
+        runSeconds(10);
+        send("ann", now());
+        runSeconds(10);
+
+        assertThat(published).containsExactly("out ann");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWrongClockThatTheJournalsBrokerSharesMakesNoEventLate(boolean restarts) {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
+        cluster.kafka().grow(Cluster.TOPICS.journal(), 16);
+
+        setSharedClock(HOUR / 2, restarts);
+        runSeconds(60);
+        send("ann", now());
+        runSeconds(2);
+
+        assertThat(published).containsExactly("out ann");
+    }
+
+    /** Sets the clock of the workers, and of the broker that leads the partitions of the journal that are in use and its last. */
+    private void setSharedClock(long skewMillis, boolean restarts) {
+        List<SimPartition> journals = cluster.kafka().partitions(Cluster.TOPICS.journal());
+        journals.subList(0, 13).forEach(partition -> partition.stampByOwnClock(-skewMillis));
+        journals.getLast().stampByOwnClock(-skewMillis);
+        setWorkersClocks(skewMillis);
+        cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
+        if (restarts) {
+            cluster.workers().forEach(Machine::kill);
+            cluster.workers().forEach(cluster::boot);
+        }
     }
 
     private static Job firesAfter(long millis) {

@@ -34,6 +34,7 @@ class WipedOutputTest extends StagedCounts {
     private boolean holdsNext;
     private boolean failsHeld;
     private int questions;
+    private long unseenRestarts;
 
     @BeforeEach
     void start() {
@@ -81,6 +82,39 @@ class WipedOutputTest extends StagedCounts {
         assertThat(problems()).isEmpty();
     }
 
+    /** A broker of Kafka 3.9 can come back from a crash without an election. */
+    @ParameterizedTest
+    @EnumSource
+    void aRepeatIsFoundAfterARestartThatKeptTheLeaderEpoch(Sender sender) {
+        holdACopyOfTheThird(sender);
+        pass(10);
+        only(COUNTS.topic()).trim(3);
+        only(COUNTS.topic()).restartInTheSameEpoch();
+        unseenRestarts++;
+
+        held.getFirst().run();
+        pass(20);
+
+        assertThat(counts()).containsExactly(1L, 2L, 3L, 3L);
+        assertThat(problems()).singleElement().asString().contains("a second time, at offsets 3 to 3 of counts-0");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRestartThatKeptTheLeaderEpochAndTheRecordsRaisesNoAlarm(Sender sender) {
+        holdACopyOfTheThird(sender);
+        for (int i = 0; i < 20; i++) {
+            only(COUNTS.topic()).restartInTheSameEpoch();
+            unseenRestarts++;
+            count(1);
+        }
+        held.getFirst().run();
+        pass(20);
+
+        assertRight(23);
+        assertThat(problems()).isEmpty();
+    }
+
     @Test
     void theWatchEndsWhenTheCopysStampHasExpired() {
         holdACopyOfTheThird(Sender.DIES_AT_ONCE);
@@ -119,6 +153,9 @@ class WipedOutputTest extends StagedCounts {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
                     questions += method.getName().equals("findStampLimit") ? 1 : 0;
+                    if (method.getName().equals("unseenRestarts")) {
+                        return unseenRestarts;
+                    }
                     if (!holdsNext || !method.getName().equals("publish")) {
                         return method.invoke(ports.log(), arguments);
                     }

@@ -301,10 +301,11 @@ public final class Committer {
     /**
      * A time of day that has surely passed. An idle watermark can never be taken back, so it goes by the lower of this
      * machine's clock and the brokers', which only a commit can tell, and allows for how roughly they are known.
+     *
+     * @param lowestMillis the lowest of those clocks
      */
-    public long earliestMillis() {
-        Log log = facilities.ports().log();
-        return counted == 0 ? 0 : Math.min(log.nowMillis(), loop.wallMillis()) - BrokerClock.TOLERANCE_MILLIS;
+    public long earliestMillis(long lowestMillis) {
+        return counted == 0 ? 0 : Math.max(0, lowestMillis - BrokerClock.TOLERANCE_MILLIS);
     }
 
     /** The number of the last commit that counts. */

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.Gathering;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.LeaderClock;
@@ -81,22 +82,18 @@ public final class SimLog implements Log {
     }
 
     @Override
-    public void compareClocks(String topic, byte[] record, Consumer<Result<List<Long>>> then) {
+    public void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
         world.timeline().observe(record);
         List<Entry> entries = List.of(new Entry(null, record, List.of()));
         Moment sent = clock.moment();
         int count = kafka.partitions(topic).size();
         int brokers = Math.min(count, SimKafka.BROKERS);
-        Gathering<Optional<Long>> answers = new Gathering<>(
-                brokers,
-                all -> then.accept(
-                        all.map(each -> each.stream().flatMap(Optional::stream).toList())));
+        ClockGap.Tally tally = new ClockGap.Tally(brokers, then);
         for (int i = 0; i < brokers; i++) {
-            Consumer<Result<Optional<Long>>> part = answers.part(i);
-            Consumer<Result<Long>> onStamp = result -> part.accept(Result.ok(
+            Consumer<Result<Long>> onStamp = result -> tally.add(
                     result instanceof Result.Ok<Long>(Long millis)
-                            ? Optional.of(clock.mostDistanceMillis(millis, sent))
-                            : Optional.empty()));
+                            ? Optional.of(clock.gapTo(millis, sent))
+                            : Optional.empty());
             // Partitions that follow each other have different leaders.
             call(new Partition(topic, count - 1 - i), onStamp, (leader, answer) -> {
                 leader.write(SimPartition.NO_PRODUCER, 0, entries, leader.nowMillis(), _ -> {});

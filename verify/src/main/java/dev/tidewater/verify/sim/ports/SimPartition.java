@@ -355,6 +355,11 @@ public final class SimPartition {
         changeLeader();
     }
 
+    /** As a broker of Kafka 3.9 can after a crash. It knows only the producers whose batches it still has. */
+    public void restartInTheSameEpoch() {
+        producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
+    }
+
     /** Whether it has known the producer all the time since it ended here. After a later cut, a lower offset can be a newer batch. */
     public boolean hasRememberedSince(long producerId, Position end) {
         long offset = Math.min(end.offset(), endOfEpoch(end.leaderEpoch()));

@@ -1,0 +1,109 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.verify.sim.ports.SimLog;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A request is held up on its way to a leader, which is replaced, and then comes back in an unclean election. */
+class ReturningLeaderTest extends StagedCounts {
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean losesWrites;
+    private boolean losesSearches;
+    private int epoch;
+    private int lastEpochPublishedTo;
+
+    @Test
+    void aFloorDoesNotOutlastAnElectionIfARequestWentToAnEarlierLeader() {
+        cluster.kafka().setMostStampAgeMillis(300_000);
+        cluster.tap((_, ports) -> cut(ports));
+        startAndCountTwo();
+        for (int i = 0; i < 2; i++) {
+            only(REJECTS)
+                    .produce(
+                            List.of(new Entry(null, new byte[1], List.of())),
+                            world.timeline().wallMillis(),
+                            0);
+        }
+        pass(60);
+
+        losesWrites = true;
+        send("key", "bad");
+        pass(2);
+        cluster.kafka().takeOffline(REJECTS).run();
+        epoch++;
+        pass(60);
+
+        losesSearches = true;
+        pass(30);
+        assertThat(only(REJECTS).electUncleanly(1, (_, _) -> {})).isEqualTo(1);
+        epoch++;
+        held.getFirst().run();
+        pass(2);
+        assertThat(only(REJECTS).extent().end()).isEqualTo(2);
+        only(REJECTS).trim(2);
+        pass(400);
+        only(REJECTS).restartInTheSameEpoch();
+        losesWrites = false;
+        losesSearches = false;
+        pass(60);
+
+        assertThat(only(REJECTS).extent().end())
+                .as("the end, with one copy of the dead letter")
+                .isEqualTo(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("resume-output"));
+    }
+
+    @SuppressWarnings("unchecked")
+    private Ports cut(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    String name = method.getName();
+                    if (name.equals("lastEpochPublishedTo")) {
+                        return lastEpochPublishedTo;
+                    }
+                    if (losesWrites && name.equals("publish")) {
+                        lastEpochPublishedTo = epoch;
+                        held.add(() -> deliver(arguments));
+                    } else if (!losesSearches || !name.equals("traceProducer")) {
+                        return method.invoke(ports.log(), arguments);
+                    }
+                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                    ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+                    return null;
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+
+    private void deliver(Object[] arguments) {
+        new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
+                .publish(
+                        (Partition) arguments[0],
+                        (long) arguments[1],
+                        (int) arguments[2],
+                        (int) arguments[3],
+                        (byte[]) arguments[4],
+                        (Log.Compression) arguments[5],
+                        (long) arguments[6],
+                        _ -> {});
+    }
+}
