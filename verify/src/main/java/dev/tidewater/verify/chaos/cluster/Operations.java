@@ -195,6 +195,9 @@ public final class Operations {
                         "log.cleaner.min.cleanable.ratio",
                         "0.01")));
             case SLOW_FOLLOWER -> slowDown(cluster.brokers.get(random.nextInt(cluster.brokers.size())));
+            case DEPOSED_AT_A_CUT -> deposeAndMisleadTheControllers();
+            case DEPOSED_JOURNAL -> deposeTheJournalsLeader();
+            case QUOTA_IN_A_FAILOVER -> limitOneBroker();
             case QUOTA -> limit(random.nextBoolean() ? "producer_byte_rate" : "consumer_byte_rate");
             default -> throw new IllegalArgumentException(operation + " does not come among the faults");
         };
@@ -245,7 +248,40 @@ public final class Operations {
         };
     }
 
-    private void askForSavepoints(Duration duration) {
+    /**
+     * Every trim makes a controller ask the next broker who leads, so one that reaches the others is never misled for long. Here the
+     * controllers reach only the victim. It has the only copy of the control log, so it has no successor there, and goes on taking writes.
+     */
+    private Repair deposeAndMisleadTheControllers() throws IOException {
+        int id = shuffledBrokers().getFirst();
+        kafka.makeLeader(id, topic -> topic.contains(".to."));
+        List<TopicPartition> control = kafka.placement().keySet().stream()
+                .filter(partition -> partition.topic().endsWith(".control"))
+                .toList();
+        kafka.reassign(control.stream().collect(toMap(each -> each, _ -> List.of(id))));
+        askForSavepoints(Duration.ofSeconds(3));
+        List<Endpoint> others = allBut(id).stream()
+                .map(other -> cluster.brokers.get(other - 1).endpoint())
+                .toList();
+        List<Repair> repairs = new ArrayList<>();
+        for (Node controller : cluster.controllers) {
+            repairs.add(cluster.sandbox.orElseThrow().cut(controller, others, Sandbox.Direction.BOTH_WAYS));
+        }
+        repairs.add(cluster.cutFromQuorum(cluster.brokers.get(id - 1)));
+        repairs.add(() -> kafka.reassign(control.stream().collect(toMap(each -> each, _ -> shuffledBrokers()))));
+        return Repair.ofAll(repairs);
+    }
+
+    private Repair deposeTheJournalsLeader() throws IOException {
+        int id = shuffledBrokers().getFirst();
+        kafka.makeLeader(id, topic -> topic.matches(".*\\.(control|journal)"));
+        // So that the nodes have found it.
+        Routine.sleep(3000);
+        return cluster.cutFromQuorum(cluster.brokers.get(id - 1));
+    }
+
+    /** Asks twice a second. */
+    public void askForSavepoints(Duration duration) {
         SplittableRandom own = random.split();
         try (var _ = Routine.every(500, "saver", () -> clients.beginSavepoint(own))) {
             Routine.sleep(duration.toMillis());
@@ -298,6 +334,12 @@ public final class Operations {
         recorder.note("the job's clients get a " + quota);
         kafka.setQuota(quota, (double) Math.min(clients.tightQuota(), LOOSEST_QUOTA));
         return () -> kafka.setQuota(quota, 1e12);
+    }
+
+    /** Each broker has a quota of its own, so the control log waits for the workers' bytes only where it shares their leader. */
+    private Repair limitOneBroker() {
+        kafka.makeLeader(shuffledBrokers().getFirst(), _ -> true);
+        return limit("producer_byte_rate");
     }
 
     private static Repair lasting(Runnable change) {
