@@ -31,3 +31,8 @@ A broker whose own clock is set back after it was read keeps batches good for th
 `HeldBackOutputTest.aBatchIsNotTakenTwiceThoughItsNodeAndTheJournalsBrokerWereBothADayAhead` has the repeat, behind a cut and in a frozen machine. All three fail if stamps are not lowered.
 `LogContract.aStampThatIsAheadOfTheOutputsBrokerIsLoweredAndReadingItsClockWritesNothing` and `KafkaLogIT.theBatchThatAsksForABrokersTimeIsNotWrittenEvenIfItsStampIsTaken` hold Kafka 3.9 and 4.4 to it.
 The latter sends the batch to empty topics with no limit: a plain one, one with `LogAppendTime` and a compacted one. `LeaderClockTest` has a broker that was behind and is set, and a frozen and a suspended machine.
+
+## Attacked
+On real processes under TLS, ACLs and a quota, a worker and each of three brokers in turn were set two hours ahead, and back. Results came within about a second each time, with no endless searching. Their stamps were those of the output's broker, so none was refused for long or was old enough for retention.
+The same shared clock did expire state, which is [H20](bug-H20-worker-and-journal-share-a-wrong-time.md). The path for an unknown wording was only read, and the cost of a new owner's first batch was not measured.
+`outputs.pml` has no clocks. Its mutant `stampByBrokersClock` already stands for any stamp that is ahead of the output's broker, so no second one was added.

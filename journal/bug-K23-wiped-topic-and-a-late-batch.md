@@ -40,7 +40,7 @@ A publisher notes each partition for which a request went unanswered, and a fini
 The watch asks only for the partitions' ends, every few seconds. After an election it asks whether the broker knows the producer, and then reads the batch headers since its last look, once. A batch counts as a repeat only if a later leader,
 or another topic, wrote it after the place where those sequences were known to end. So a finisher's own copy is none.
 
-It costs a field in commits and reports, and four new events in the control log, which an earlier build cannot read. It misses a repeat that is itself deleted before the next look, or whose producer expires while no controller runs, or that follows a restart through which a Kafka 3.9 broker [kept its leader epoch](bug-I10-lost-output-tail-on-kafka-3-9.md).
+It costs a field in commits and reports, and four new events in the control log, which an earlier build cannot read. It misses a repeat that is itself deleted before the next look, or whose producer expires while no controller runs. If a Kafka 3.9 broker [keeps its leader epoch](bug-I10-lost-output-tail-on-kafka-3-9.md) through a restart, it misses one only if that restart came before the watcher's first look.
 It gives up the oldest of over 4,096 copies, and those of a term that `replace-journal` ends. If the first copy was lost in an unclean election, the second may be reported though the log has it only once.
 
 ## Test
@@ -54,3 +54,7 @@ The argument holds, but it shows a price and not that no fix exists. Waiting out
 A limit of a few seconds would make the wait bearable, but then a slow follower or a clock that is seconds off stalls the output, and so do its other producers. The wait has since been built, as told above.
 A higher producer epoch does not help, since it is wiped with the rest, and a stamp cannot be made to expire early without changing the results' timestamps.
 The summary above had left out that a restart makes a broker forget an emptied partition's producers too. With the topic's id taken out of the batch, the test for a re-created topic fails.
+
+The watch missed every repeat that followed a restart in the same leader epoch. It now looks closer whenever an old broker may have restarted, and counts a batch of the same epoch once it has seen the log end behind the original.
+`WipedOutputTest.aRepeatIsFoundAfterARestartThatKeptTheLeaderEpoch` fails without that, and `aRestartThatKeptTheLeaderEpochAndTheRecordsRaisesNoAlarm` is its control. This was not run on a real Kafka 3.9.
+By arithmetic, 4,096 copies take about 300 KB in a restatement, and under 1.5 MB with the longest topic names, where a record may have 17 MB. With 1,000 output partitions, five failovers within ten minutes can reach that number, and the oldest copies are then given up.

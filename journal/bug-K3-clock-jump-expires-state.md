@@ -28,7 +28,7 @@ That costs 16 bytes for such a timer, and time. The engine cannot tell whether a
 lesser of the clocks' difference and the held timer's length. Where that would be over an hour, the call blocks its range instead. `status` names the clocks, and the range goes on when they agree.
 
 It does not cover a time that a job stores or emits while the clocks disagree, which is the earlier of the two, nor a timer that a later call counts from such a time. `Timers.latestNowMillis()` gives the later.
-Nor does it cover two clocks that are wrong in the same way, or a timer that is set beside a clock that is behind and then moves to a worker whose clock has always been ahead.
+A wrong clock that the worker shares with its journal's broker is [H20](bug-H20-worker-and-journal-share-a-wrong-time.md). Nor does it cover a timer that is set beside a clock that is behind and then moves to a worker whose clock has always been ahead.
 
 ## Test
 `TimeUnderFaultsTest.aClockThatJumpsForAWhileExpiresNoStateAndFiresNoTimer`, in both directions, and `stateThatIsWrittenOnAMachineWhoseClockWasAlwaysWrongLivesItsTime` with a clock that is behind, fail without the fix.

@@ -29,3 +29,7 @@ and a later `NOT_SENT` does not undo an earlier doubt. With `NOT_SENT` counted a
 
 The argument holds for the broker's answers alone, but a publisher could know more. If its unanswered requests all went to the floor's leader, and the one election since chose another broker, nothing can have been written below the floor.
 That covers a single crash of a leader, and is the second fix above. The simulator now refuses a batch that was sent before an unclean election, if that was the only one since, because the batch went to another broker.
+
+The second fix could publish twice, when an earlier request had gone to the leader before the floor's. That is fixed as [H21](bug-H21-floor-outlasts-an-earlier-leader.md).
+Three other ways were only reasoned through. A reassignment keeps the log or picks another broker. A broker that comes back with a shorter log takes two epochs, since the partition has no leader in between, or on Kafka 3.9 none, which is [I10](bug-I10-lost-output-tail-on-kafka-3-9.md).
+`outputs.pml` has neither brokers nor leader epochs, so it cannot state this rule.

@@ -36,3 +36,20 @@ One step is narrower: an owner that has sent nothing unanswered, and is not fenc
 Spin was run again. The whole model has no error, and without any one of its 18 safeguards the promise that is named beside it breaks.
 
 The new fault is weaker than Kafka in two ways. A topic is created again only when nothing is unreplicated, and it keeps its offsets, as if emptied. It also always refuses a batch that names the old id, which a Kafka before 4.1 does not ([K23](bug-K23-wiped-topic-and-a-late-batch.md)).
+
+## A second reading of the later changes
+| change | verdict |
+| --- | --- |
+| The simulator refuses a batch that was sent just before a single unclean election | As harsh as Kafka. A broker that is elected uncleanly is another one, or needs two epochs, and a batch from two epochs back still gets in. `ReturningLeaderTest` relies on that. |
+| The simulator stamps an append by its partition's own clock | Harsher, since a journal's broker can now tell a wrong time. |
+| `FalseAlarms` checks reported repeats | Stricter. It excuses any report in a partition that has ever lost a tail, or in a topic that was ever deleted. |
+| The test of I2 has three partitions in its journal | As strict. Its wrong clock is only in `nowMillis()`, so all three brokers vouch. A wrong broker among the voters is in the tests of [H20](bug-H20-worker-and-journal-share-a-wrong-time.md). |
+| The planted bugs `stamp-a-batch-as-it-leaves` and `skip-while-a-batch-may-arrive` | The same faults. The first needs one more edit, since a second safeguard would mend it. |
+
+These changed with H20:
+
+| change | how strict it is |
+| --- | --- |
+| `LogContract.aComparisonOfClocksTellsTheDistanceAndTeachesNoTime` reads a gap with two signed bounds | The far bound has the same limits. The near one and the sign are checked too. |
+| `JobClockTest` builds its clock without polls | The same assertions. |
+| The planted bug `go-idle-by-the-workers-own-clock` is in `WorkerTerm` | The same fault, in code that has moved. |
