@@ -30,3 +30,6 @@ have a jump and a restart each. All eight cases fail without the polls.
 
 The first reproduction was run again, with three brokers under TLS, SCRAM, ACLs like those of `deploy/kafka/acls.txt` and a quota. The worker jumped with each broker in turn, and then started two hours ahead with each. No order came twice.
 It blocked where its clock had never been confirmed, and went on when the clock was set. The trial `clocks` passed with seed 9711, at 300 events a second.
+
+The polls changed the simulator's timing, and `aFollowerThatFaltersNowAndThenDoesNotKeepAPartitionFromGoingIdle` then failed. Without polls it failed too, on 6 of 12 other seeds.
+Each sample that saw the same slow write took 20 s off a partition's quiet time again. It is now taken off once, and the test is unchanged.

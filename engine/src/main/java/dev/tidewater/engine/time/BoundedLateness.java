@@ -144,7 +144,9 @@ public final class BoundedLateness implements WatermarkRule {
         Duration timeout = time.idleTimeout();
         if (timeout != null) {
             long quietNanos = Math.min(nanos - quietSinceNanos, TimeUnit.NANOSECONDS.convert(timeout));
-            quietSinceNanos = nanos - Math.max(0, quietNanos - RECONNECT_NANOS);
+            // Several samples can see the same slow write, and it costs the wait for reconnections once.
+            long costNanos = interrupted ? Math.min(nanos - interruptedNanos, RECONNECT_NANOS) : RECONNECT_NANOS;
+            quietSinceNanos = nanos - Math.max(0, quietNanos - costNanos);
         }
         interrupted = true;
         interruptedNanos = nanos;
