@@ -32,4 +32,4 @@ The first reproduction was run again, with three brokers under TLS, SCRAM, ACLs 
 It blocked where its clock had never been confirmed, and went on when the clock was set. The trial `clocks` passed with seed 9711, at 300 events a second.
 
 The polls changed the simulator's timing, and `aFollowerThatFaltersNowAndThenDoesNotKeepAPartitionFromGoingIdle` then failed. Without polls it failed too, on 6 of 12 other seeds.
-Each sample that saw the same slow write took 20 s off a partition's quiet time again. It is now taken off once, and the test is unchanged.
+The question whether a slow write was over began a partition's whole wait for idleness again if it came too soon, and each sample that saw the same write took 20 s off its quiet time. A slow write now costs those 20 s once, and the test is unchanged.

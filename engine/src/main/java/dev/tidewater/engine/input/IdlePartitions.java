@@ -76,13 +76,22 @@ final class IdlePartitions {
         log.idleExtent(layout.source(partition), partitions, extent -> {
             asking.clear(partition);
             if (extent instanceof Result.Failed || loop.nanos() - askedNanos > SLOW_NANOS) {
-                claims.forEach(claim -> claim.queue().onInterruption(loop.jobNanos()));
+                claims.forEach(this::onUnconfirmed);
             }
             if (watch.stalls() == stalls) {
                 claims.forEach(claim -> settle(claim, extent, watch.delayMillis()));
             }
             onAnswer.run();
         });
+    }
+
+    /** A claim with no watermark only asks whether a slow write is over, and must not make that cost the whole wait. */
+    private void onUnconfirmed(IdleClaim claim) {
+        if (claim.watermark() == WatermarkRule.NONE) {
+            claim.queue().onSlowWrite(loop.jobNanos());
+        } else {
+            claim.queue().onInterruption(loop.jobNanos());
+        }
     }
 
     /** A longer time between two answers is an interruption. */
