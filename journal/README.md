@@ -185,6 +185,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [G6](bug-G6-offline-output-and-a-lost-journal-tail.md). A journal's lost tail doubled results if an output stayed offline for over a minute
 - [G7](bug-G7-recovery-forgets-a-stop.md). `--recover-job` woke a job that had stopped for good
 - [H1](bug-H1-skip-and-a-stamp-that-is-ahead.md). A skipped record comes late if the journal's broker was a few minutes ahead
+- [H20](bug-H20-worker-and-journal-share-a-wrong-time.md). A wrong clock that a worker shared with its journal's broker expired state and made events late
 - [H3](bug-H3-state-of-a-topic-that-was-compacted.md). Expired producer state is believed once compaction has been turned off
 - [H4](bug-H4-lagging-broker-hides-a-growth.md). A broker that is behind lets a job go on with an output's old number of partitions
 - [H5](bug-H5-controller-stopped-right-after-its-workers.md). An orderly stop leaves results in doubt if the controller is stopped right after the workers
@@ -249,15 +250,18 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [E1](bug-E1-no-collection-while-a-savepoint-waits.md). Nothing was collected while a savepoint waited for its cut
 - [E10](bug-E10-directories-above-a-cluster.md). The directories above a local cluster's are not checked
 - [E11](bug-E11-cluster-record-is-readable.md). Other users can read `cluster.json` in a directory that was open already
+- [E20](bug-E20-silence-when-commits-slow-down.md). A worker published nothing for a minute when its commits slowed down
 - [E9](bug-E9-deletions-above-a-working-set.md). Deletions above a saved working set are not merged away within a day
 - [G21](bug-G21-trimmed-fence-in-the-place-of-a-lost-commit.md). A worker missed a fence in a lost commit's place once that was trimmed
 - [G22](bug-G22-lost-journal-tail-on-kafka-3-9.md). On Kafka 3.9 a failover took a restarted journal for one that could have lost nothing
 - [G23](bug-G23-needless-wait-for-last-batches.md). A failover waited for a worker that was known to be gone, and afresh under each leader
 - [G8](bug-G8-second-loss-of-an-output.md). An output's second, deeper loss went unnoticed
 - [H2](bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stayed good for too long if a node and the journal's broker shared a wrong clock
+- [H21](bug-H21-floor-outlasts-an-earlier-leader.md). A record was published twice after a leader came back in an unclean election
 - [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
 - [I10](bug-I10-lost-output-tail-on-kafka-3-9.md). On Kafka 3.9 an output's lost tail could go unreported
 - [I2](bug-I2-brokers-clock-blocks-a-new-worker.md). One broker's wrong clock stopped a job with a time to live once a worker restarted
+- [I20](bug-I20-pledges-and-an-unclean-election.md). Pledges left out a replica that an unclean election could choose
 - [I3](bug-I3-leader-cut-from-an-output.md). A failover waits while the leading controller is cut off from an output's broker
 - [I5](bug-I5-lease-awaits-a-lost-tail.md). A broker whose copy of the quorum's log lost a long tail serves nobody for a while
 - [I6](bug-I6-files-that-nobody-deleted.md). A disk's probe, and late copies of the control state, were never deleted
@@ -308,6 +312,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
 - [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
 - [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
+- [Y30](bug-Y30-ranges-differ-after-a-hang.md). After a hang, the ranges of a partition differed on which events were late
 - [L5](bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
 - [K36](bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 - [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
