@@ -53,23 +53,26 @@ class WarmUpTest {
         AtomicInteger fired = new AtomicInteger();
         Service<String, Integer> service = Service.of("outside", _ -> served.incrementAndGet());
         Output<String, String> onward = Output.internal("onward", Codecs.STRING, Codecs.STRING);
-        WarmUp warmUp = begin(() -> timed("clicks")
-                .writing(onward)
-                .process((user, page, context) -> {
-                    switch (page) {
-                        case "throw" -> throw new IllegalStateException(user);
-                        case "ask" -> {
-                            asked.incrementAndGet();
-                            context.call(service, user);
-                        }
-                        default -> context.emit(onward, user, page);
-                    }
-                })
-                .then(timed("silent").writing(onward).process((_, _, _) -> {}))
-                .then(Job.reading(onward)
-                        .onTimer((_, _, _) -> fired.incrementAndGet())
-                        .process((_, _, context) -> context.timers()
-                                .set(Timer.inEventTime((context.timestampMillis() / 60_000 + 1) * 60_000)))));
+        // A sample is drilled only once, at a low priority, so that drill must not end before this test stops waiting.
+        WarmUp warmUp = begin(
+                PATIENCE.dividedBy(20),
+                () -> timed("clicks")
+                        .writing(onward)
+                        .process((user, page, context) -> {
+                            switch (page) {
+                                case "throw" -> throw new IllegalStateException(user);
+                                case "ask" -> {
+                                    asked.incrementAndGet();
+                                    context.call(service, user);
+                                }
+                                default -> context.emit(onward, user, page);
+                            }
+                        })
+                        .then(timed("silent").writing(onward).process((_, _, _) -> {}))
+                        .then(Job.reading(onward)
+                                .onTimer((_, _, _) -> fired.incrementAndGet())
+                                .process((_, _, context) -> context.timers()
+                                        .set(Timer.inEventTime((context.timestampMillis() / 60_000 + 1) * 60_000)))));
         await().atMost(PATIENCE).until(warmUp::isWarm);
 
         input.set(sampleOf("throw", "ask", "/home"));
@@ -130,6 +133,11 @@ class WarmUpTest {
     }
 
     private WarmUp begin(Supplier<Job> jobs) {
+        return begin(Duration.ofSeconds(1), jobs);
+    }
+
+    /** @param patience a drill lasts twenty times as long at most */
+    private WarmUp begin(Duration patience, Supplier<Job> jobs) {
         ClassLoader loader = getClass().getClassLoader();
         LoadedJob loaded = new LoadedJob(
                 "test",
@@ -139,7 +147,7 @@ class WarmUpTest {
                 "",
                 loader,
                 allowsWarmUp);
-        WarmUp warmUp = WarmUp.begin(loaded, "", Optional.empty(), directory.resolve("scratch"), Duration.ofSeconds(1));
+        WarmUp warmUp = WarmUp.begin(loaded, "", Optional.empty(), directory.resolve("scratch"), patience);
         started = Optional.of(warmUp);
         warmUp.sampleWith(() -> {
             samplings.incrementAndGet();
