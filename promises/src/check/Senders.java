@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 
 /** The clients of the almanac job. Event time is the time of day. */
 final class Senders {
@@ -25,6 +26,8 @@ final class Senders {
     private final Map<String, KafkaProducer<String, String>> producers = new HashMap<>();
     final AtomicLong lastUpgradedStep = new AtomicLong();
     volatile boolean sending = true;
+    /** While a broker's clock is far behind. An event that it refuses is in no log, so the judge objects to any result of it. */
+    volatile boolean stampsMayBeRefused;
 
     Senders(Clients clients) {
         this.clients = clients;
@@ -52,6 +55,8 @@ final class Senders {
         producer.send(new ProducerRecord<>(topic, Clients.partitionOf(key), key, entry.text() + padding), (ack, failure) -> {
             if (failure == null) {
                 write("entries", topic, ack.partition(), ack.offset(), start, now(), key, entry.text());
+            } else if (failure instanceof InvalidTimestampException && stampsMayBeRefused) {
+                write("refused-entries", topic, start, now(), key, entry.text());
             } else {
                 note("harness-error", "Kafka did not take " + entry + ": " + failure);
             }

@@ -49,6 +49,7 @@ final class TrialJudge {
             judge.count("events acked");
             logs.get(f[0]).add(new Sent(f[0], Integer.parseInt(f[1]), parseLong(f[2]), parseLong(f[3]) / 1000, parseLong(f[4]) / 1000, f[5], Entry.parse(f[6])));
         });
+        judge.each("refused-entries", _ -> judge.count("events refused by a broker whose clock was behind"));
         logs.values().forEach(log -> log.sort(Comparator.comparingLong(Sent::offset)));
         Map<String, String> places = new HashMap<>();
         judge.each("results", f -> {

@@ -150,15 +150,17 @@ final class Trials {
         List<Node> victims = List.of(faults.any(faults.active()), faults.any(cluster.brokers), faults.leader(), faults.any(faults.active()), faults.any(cluster.brokers));
         int sign = run.random.nextBoolean() ? 1 : -1;
         for (Node node : victims) {
-            // A broker refuses records that are more than an hour ahead of its clock.
+            // A broker refuses records that are more than an hour ahead of its clock, and in the inputs two minutes.
             int seconds = (sign = -sign) * faults.any(node.kind.equals("broker") ? List.of(40, 600) : List.of(40, 600, 7200, 200_000));
             note("fault", "clock " + node + " " + seconds + " s (trial)");
+            senders.stampsMayBeRefused = node.kind.equals("broker") && seconds < -120;
             node.shiftClock(seconds);
             clients.order("repartition", "{\"action\":\"" + faults.any(List.of("split", "merge", "rebalance")) + "\"}");
             sleep(7000);
             node.shiftClock(0);
             note("healed", "clock " + node);
             sleep(3000);
+            senders.stampsMayBeRefused = false;
         }
     }
 
