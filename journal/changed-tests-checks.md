@@ -34,3 +34,11 @@ Somebody who wrote none of those changes read them against `8f8842b8`. The two t
 | `shifted-clock.c` | As strict. The time of day is shifted as before, and the second shift is zero outside `suspension`, where both additions then do nothing. |
 | the brokers' check for expired producers | As strict. It changes how soon a producer is forgotten once it has expired, and no checker's excuse. |
 | `--operations` with `--disasters` | No run that used to be possible has changed, and naming one of the three losses is still refused. |
+
+## Changed after that reading
+These have had no second reader.
+
+| change | why it is no weaker |
+| --- | --- |
+| The trial `clocks` lets a broker refuse the check's events for their stamps, while its clock is over two minutes behind and for 3 s after. | The fault is the same. Such a refusal used to leave the run with no verdict, and any other failure to send still does. A refused event is in no log of the judge's, so a result of it breaks a promise. |
+| The check [spreads the partitions' leaders](bug-E21-one-broker-led-everything.md) before its load. | It judges as before, and a fault of any broker now hits leaders. |

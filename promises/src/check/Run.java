@@ -103,6 +103,7 @@ public final class Run {
                 throw new IllegalStateException("job " + cluster.job + " did not start: " + clients.status);
             }
         }
+        faults.spreadLeaders();
         for (int attempt = 0; attempt < 50 && clients.order("rescale", "{\"workers\":3}").code() != 200; attempt++) {
             sleep(300);
         }

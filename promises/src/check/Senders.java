@@ -13,7 +13,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InvalidTimestampException;
 
 /** The clients of the almanac job. Event time is the time of day. */
 final class Senders {
@@ -55,7 +54,7 @@ final class Senders {
         producer.send(new ProducerRecord<>(topic, Clients.partitionOf(key), key, entry.text() + padding), (ack, failure) -> {
             if (failure == null) {
                 write("entries", topic, ack.partition(), ack.offset(), start, now(), key, entry.text());
-            } else if (failure instanceof InvalidTimestampException && stampsMayBeRefused) {
+            } else if (stampsMayBeRefused && String.valueOf(failure.getMessage()).matches("Timestamp \\d+ of message with offset \\d+ is out of range.*")) {
                 write("refused-entries", topic, start, now(), key, entry.text());
             } else {
                 note("harness-error", "Kafka did not take " + entry + ": " + failure);
