@@ -1,6 +1,6 @@
-# E20. A worker publishes nothing for a minute when its commits slow down
+# E20. A worker published nothing for a minute when its commits slowed down
 
-**Open.** Rank 3, outage. When Kafka begins to take about ten seconds for a commit, a worker can publish nothing for a minute or more before it goes on by itself, with nothing lost or doubled. Mend the slow broker that `status` points to.
+**Fixed.** Rank 3, outage.
 
 ## How it showed
 `tidewater chaos --job shop --operations`, [seed 9404](promise-checks.md#runs-of-tidewater-chaos), failed P15 in the drill with a slow follower. Each write took about 4.8 s, and a commit that waits behind another write takes twice that.
@@ -20,8 +20,13 @@ The real run logs none of these steps, so there this is inferred from the gap's 
 | 11 s | 89 s | 23 s |
 
 ## Fix
-None has been tried. The longer lifetime above was only an experiment, and was not tested for safety.
-The lifetime could follow the time that several commits in a row have taken, as far as the topic's limit on old stamps allows. One slow commit must still not lengthen it, since a pause looks the same.
+Records that a worker has never sent now wait for the next commit if their own was too slow, and need no search. If a search has been made and has grown old, they go on the latest commit.
+The lifetime also doubles when a commit outlasts it that was sealed after another slow one had counted. So one pause still lengthens nothing.
+
+A quick commit still puts the lifetime back, but that now costs one more commit, and not several searches. A batch is stamped with the time of its evidence as before, so the guards of [B3](bug-B3-held-back-batch.md) and [K24](bug-K24-skipped-record-comes-late.md) are untouched.
+No format has changed.
+
+The longest time with no result is now 8, 20, 32 and 34 s for writes of 6, 9, 10 and 11 s. The lifetime only doubles with each commit, so for writes of 25 s it is 112 s, which is between four and five writes.
 
 ## Test
-`SlowCommitsTest.resultsGoOnComingWhenAWriteTakes` is expected to fail. It allows four writes' time with no result.
+`SlowCommitsTest.resultsGoOnComingWhenAWriteTakes` allows four writes' time with no result. It fails for 9 and 11 s without the fix. The run on real processes has not been repeated.

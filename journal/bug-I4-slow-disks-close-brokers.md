@@ -23,7 +23,7 @@ The broker's heartbeats still arrive, so Kafka leaves it the leader of its parti
 No proof that comes from the quorum's leader will do. In Kafka's source the answer to a heartbeat waits until all that is pending has been committed, so it needs the same flushes. A leader that has been deposed
 unknown to itself answers too, and a paused node wakes as just such a leader, with its own broker to ask it. And with a delay of 350 ms we found the quorum without any leader for most of the time.
 
-What E4 needs is only that nobody has succeeded this broker. So a broker whose lease is half gone asks those who could: the unfenced brokers, and the replicas of its partitions that Kafka counts as complete.
+What E4 needs is only that nobody has succeeded this broker. So a broker whose lease is half gone asks those who could: the unfenced brokers, and all the replicas of its partitions.
 It names the offset of the metadata that it has applied. A `Pledger` answers only if its broker has been elected to nothing beyond that offset. It then holds back, for a second, any update that elects its broker.
 The gate is open while the broker has its lease, or the `Pledges` of them all, each counted from the asking. None of this touches a disk.
 
@@ -41,8 +41,16 @@ The table was made again, with a delay of 1 s added. Each cell is one run, and t
 **What it cost.** Brokers have a new exchange, over UDP on the number of their clients' port, which `--peer-secret` signs. An election comes up to a second later if a broker has just asked, which no broker does while the quorum commits quickly.
 Without a secret, a stranger can cause that delay too, once for each election. Where UDP is blocked, or another broker is of an earlier build, only the lease counts, as before.
 
-A broker that is down but not yet fenced gives no pledge. The others then wait for the quorum, as E4 means them to, since they cannot tell it from a successor.
+A broker that is down gives no pledge. The others then wait for the quorum, as E4 means them to, since they cannot tell it from a successor.
 
 ## Test
 `DeposedLeaderIT.brokersThatNobodyHasDeposedServeHoweverSlowlyTheQuorumCommits` has every commit linger for 1.5 s, and without pledges its broker never serves. It replaces the expected failure in `LeaseTest`, which asked of the lease alone what the lease cannot safely give.
 `PledgesTest` has the rules. E4's own test now cuts a broker from the quorum while its questions still get through, and passes. So did the trap `old-voter`, seed 9304.
+
+## Attacked
+[E4](bug-E4-deposed-broker-makes-a-producer-repeat.md) was staged eight times on three real voters, twice each with 120, 200, 300 and 600 ms added to every `fsync`. A partition's leader was paused, its successor took two batches, and the old leader was woken
+with the second waiting in its socket. In half of the rounds the other two were paused as it woke. It never called a batch out of order, in about 500 tries a round.
+
+In five rounds, one at 200 ms and all from 300 ms, no successor took a write within 20 s, and the delay was lifted for the election. Pledges keep a slow cluster serving, but a failover still needs the quorum.
+
+At first a fenced replica was asked only if it was in sync, which is [I20](bug-I20-pledges-and-an-unclean-election.md).

@@ -76,6 +76,9 @@ final class OutputQueue {
     /** The records before this sequence may have been written by requests that were never answered. */
     private long unansweredThrough;
 
+    /** The leader epoch that the first of those requests went to. */
+    private int firstUnansweredEpoch;
+
     /** Copies of the records before this sequence are being watched for. */
     private long watchedThrough;
 
@@ -98,6 +101,7 @@ final class OutputQueue {
     private boolean everAcknowledged;
     private boolean begun;
     private boolean refused;
+    private long unseenRestartsWhenSent;
     private long progressNanos;
     private boolean busy;
 
@@ -142,7 +146,11 @@ final class OutputQueue {
             begun = true;
             progressNanos = ports.loop().nanos();
             evidence.ifPresent(lifetime::onUsed);
-            proceed();
+            if (evidence.filter(lifetime::isOver).isPresent() && isNeverSent()) {
+                awaitCommit();
+            } else {
+                proceed();
+            }
         }
     }
 
@@ -158,6 +166,7 @@ final class OutputQueue {
     /** A commit is evidence for every partition, whether or not it has outputs for it. */
     void onCommitCounted() {
         Optional<Evidence> latest = unfenced.get();
+        latest.ifPresent(lifetime::onCommitCounted);
         commitsAreInTime = latest.isPresent() && !lifetime.isOver(latest.get());
         if (awaitingCommit) {
             awaitingCommit = false;
@@ -265,6 +274,7 @@ final class OutputQueue {
     /** The evidence is about the topic of the floor. One that was created since knows nothing of any copy. */
     private void publish(Request request, long stampMillis) {
         long sentNanos = ports.loop().nanos();
+        unseenRestartsWhenSent = ports.log().unseenRestarts();
         ports.log()
                 .publish(
                         partitionOfFloor(),
@@ -303,6 +313,9 @@ final class OutputQueue {
             }
             case Result.Failed<Position> failed -> {
                 if (failed.fault() == Result.Fault.UNAVAILABLE) {
+                    if (unansweredThrough <= backlog.nextSequence()) {
+                        firstUnansweredEpoch = ports.log().lastEpochPublishedTo(partitionOfFloor());
+                    }
                     unansweredThrough = Math.max(
                             unansweredThrough,
                             backlog.nextSequence() + request.batch().count());
@@ -337,7 +350,8 @@ final class OutputQueue {
         topic.setFloor(partition.index(), end);
         backlog.advanceBy(request.batch().count());
         Receipt.Batch last = new Receipt.Batch(producerId, (nextKafkaSequence() - 1) & Integer.MAX_VALUE);
-        watch.receipts().add(new Receipt(partition, end, Optional.of(last)));
+        long visit = watch.receipts().visitOfAnswer(unseenRestartsWhenSent);
+        watch.receipts().add(new Receipt(partition, end, Optional.of(last), visit));
         noteLateCopies(end);
         proceedOnLatestCommit();
     }
@@ -357,17 +371,25 @@ final class OutputQueue {
      * behind others. If the latest commit is too old to show that, the next one comes sooner than a search and its fence check.
      */
     private void proceedOnLatestCommit() {
-        boolean neverSent = backlog.dropPublished() && unansweredThrough <= backlog.nextSequence();
+        boolean neverSent = isNeverSent();
         Optional<Evidence> latest = unfenced.get();
         if (neverSent && latest.isPresent()) {
             evidence = latest;
             if (commitsAreInTime && lifetime.isOver(latest.get())) {
-                awaitingCommit = true;
-                fenceCheck.whenPassed(this::onCommitCounted);
+                awaitCommit();
                 return;
             }
         }
         proceed();
+    }
+
+    private boolean isNeverSent() {
+        return backlog.dropPublished() && unansweredThrough <= backlog.nextSequence();
+    }
+
+    private void awaitCommit() {
+        awaitingCommit = true;
+        fenceCheck.whenPassed(this::onCommitCounted);
     }
 
     /**
@@ -392,10 +414,11 @@ final class OutputQueue {
     /** Learns from the partition itself how far it has got. */
     private void search() {
         Evidence began = Evidence.now(ports);
-        ports.log().traceProducer(partition, producerId, floor, result -> {
+        EndSearch.run(ports, partition, producerId, floor, result -> {
             switch (result) {
-                case Result.Ok<ProducerTrace>(ProducerTrace trace) -> onTrace(trace, began);
-                case Result.Failed<ProducerTrace> failed -> {
+                case Result.Ok<EndSearch.Found>(EndSearch.Found found) ->
+                    onTrace(found.trace(), found.receipt(), began);
+                case Result.Failed<EndSearch.Found> failed -> {
                     refused = failed.fault() != Result.Fault.UNAVAILABLE;
                     backoff.retry(failed.detail(), this::search);
                 }
@@ -403,14 +426,14 @@ final class OutputQueue {
         });
     }
 
-    private void onTrace(ProducerTrace trace, Evidence began) {
+    private void onTrace(ProducerTrace trace, Receipt receipt, Evidence began) {
         int ahead =
                 trace.lastSequence().isPresent() ? aheadBy(trace.lastSequence().getAsInt()) : 0;
         if (ahead > 0) {
             boolean wrapped = trace.lastSequence().getAsInt() < nextKafkaSequence();
             ports.witness().saw(wrapped ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
             backlog.advanceBy(ahead);
-            watch.receipts().add(new Receipt(partition, trace.end(), Optional.empty()));
+            watch.receipts().add(receipt);
             noteLateCopies(trace.end());
             doubt = Optional.empty();
         }
@@ -451,6 +474,7 @@ final class OutputQueue {
                 && unansweredThrough > backlog.nextSequence()
                 && end.topicId().equals(floor.topicId())
                 && end.leaderEpoch() == floor.leaderEpoch() + 1
+                && firstUnansweredEpoch == floor.leaderEpoch()
                 && ports.log().lastEpochPublishedTo(partitionOfFloor()) == floor.leaderEpoch();
     }
 
@@ -478,6 +502,9 @@ final class OutputQueue {
         fenceCheck.whenPassed(() -> {
             lifetime.onSearchEnded(searchBegan);
             evidence = Optional.of(searchBegan.confirmed(ports));
+            if (lifetime.isOver(searchBegan) && isAlone() && isNeverSent()) {
+                evidence = unfenced.get();
+            }
             proceed();
         });
     }

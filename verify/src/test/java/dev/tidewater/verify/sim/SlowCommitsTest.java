@@ -3,21 +3,17 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower falls behind under steady load, so that every write waits for it. */
 class SlowCommitsTest extends StagedCounts {
     @ParameterizedTest
-    @ValueSource(ints = {9, 11})
+    @ValueSource(ints = {6, 9, 10, 11})
     void resultsGoOnComingWhenAWriteTakes(int seconds) {
         int silence = longestSilenceSeconds(seconds);
 
-        KnownBug.expectFailure(
-                "E20",
-                "seconds with no result",
-                () -> assertThat(silence).as("seconds with no result").isLessThan(4 * seconds));
+        assertThat(silence).as("seconds with no result").isLessThan(4 * seconds);
     }
 
     private int longestSilenceSeconds(int lagSeconds) {
