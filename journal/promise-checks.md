@@ -88,7 +88,7 @@ They are of `9d58f61` unless a row says otherwise. All but the one in CI shared 
 | `--operations --duration 2m --rate 500` | 9403 | Passed. |
 | `--job shop --operations --duration 1m`, small | 9404 | **Failed** P5 and P7. It had not caught up 120 s after its storm, which ended in blocked outputs and their remedies, so its drills did not run. At rest the store had 4.4 MB where 3.9 are allowed, for a savepoint of 0.12 MB, as in seed 9401. |
 | `--operation=slow-follower,small-batches --duration 10s`, small, on `504c9d45` | 9405 | Passed. |
-| the options of seed 9404, with the fixes of Q8 and K65, on three cores at a load average of 85 to 130 | 9404 | **Failed** P15, in 1 of 42 checks: 678 results had not come 120 s into the drill with a slow follower, while some outputs took over 15 s to acknowledge. P5 and P7 held, with 171,407 events and 23 faults. |
+| the options of seed 9404, with the fixes of Q8 and K65, on three cores at a load average of 85 to 130 | 9404 | **Failed** P15, in 1 of 42 checks: 678 results had not come 120 s into the drill with a slow follower, while some outputs took over 15 s to acknowledge. That is [E20](bug-E20-silence-when-commits-slow-down.md). P5 and P7 held, with 171,407 events and 23 faults. |
 | the options of seed 9401, in the same way | 9401 | **Failed** P5: 25,875 results had not come 120 s after the storm. They all came later. P7 held, with 76,318 events and 24 faults. |
 | `--tls`, on `504c9d45` | 816141 | Passed. The same seed had failed P5 and P7 at a load average of 170, when the job did not start within 120 s. |
 | the shop run of `ChaosIT`, in a full CI on about `dd3a7aa8` | 1 | **Failed** P5 at a load average of about 200: one starved worker was 2,914 outputs behind after 120 s. |
@@ -128,6 +128,29 @@ These are of `tidewater chaos`, with the engine of that commit. Those with `--op
 | `--operations --disasters --duration 1m --rate 500` | 9651 | Passed, with 213,535 events and 15 faults. |
 
 There was no time for a plain run of either job, for `--tls`, for Kafka 3.9, or for the shop job with `--operations` or `--disasters`.
+
+## The runs of `d6bfdf7a` and `34256098`
+They ran one at a time on eight cores, at a load average of 40 to 140. All but the last rows came before [the leaders were spread](bug-E21-one-broker-led-everything.md), so one broker may have led everything at their start.
+
+| build | seed | seconds, trap or trials | verdict |
+| --- | --- | --- | --- |
+| `d6bfdf7a` | 9801 | all the usual trials, with a storm of 30 s | Passed, with 138,249 events and 42 faults. [E5](bug-E5-large-view-times-out.md) did not show. |
+| `d6bfdf7a` | 9802 | 240 | Passed, with 385,193 events and 56 faults. |
+| `34256098` | 9803 | `forgotten-after-a-cut` | Passed, with 45,922 events. |
+| `34256098` | 9602 | `clocks`, `cut-broker` | Passed, but the broker whose clock was 600 s behind refused nothing. |
+| `34256098` | 9602 | `clocks`, twice | Passed in the same way. The first was run to find out why, and showed E21. The second had a first fix of it, which did nothing. |
+| `34256098` | 9602 | `clocks`, with the leaders spread | **No verdict.** The check knew only one of the two exceptions that such a refusal has, and the run was ended by hand. |
+| `34256098` | 9602 | the same, with that mended | Passed, with 12,973 events, and 585 more that were refused. |
+| `34256098` | 9804 | `frozen-through-replace`, with the leaders spread | Passed, with 23,620 events. |
+
+These runs of `tidewater chaos` were of `34256098`, with storms of a minute, on five cores that other work shared. Both were small, and the second had `--rate 300`.
+
+| options | seed | verdict |
+| --- | --- | --- |
+| `--job shop` | 9851 | Passed, with 30,664 events and 21 faults. |
+| `--tls` | 9853 | Passed, with 42,365 events and 17 faults. |
+
+There was no time for `old-voter`, `new-release`, Kafka 3.9, or the shop job with `--operations --disasters`. No storm has yet been run with the leaders spread.
 
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
