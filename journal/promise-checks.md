@@ -142,6 +142,7 @@ They ran one at a time on eight cores, at a load average of 40 to 140. All but t
 | `34256098` | 9602 | `clocks`, with the leaders spread | **No verdict.** The check knew only one of the two exceptions that such a refusal has, and the run was ended by hand. |
 | `34256098` | 9602 | the same, with that mended | Passed, with 12,973 events, and 585 more that were refused. |
 | `34256098` | 9804 | `frozen-through-replace`, with the leaders spread | Passed, with 23,620 events. |
+| `34256098` | 9805 | `old-voter`, with the leaders spread | Passed, with 32,607 events. |
 
 These runs of `tidewater chaos` were of `34256098`, with storms of a minute, on five cores that other work shared. Both were small, and the second had `--rate 300`.
 
@@ -150,7 +151,7 @@ These runs of `tidewater chaos` were of `34256098`, with storms of a minute, on 
 | `--job shop` | 9851 | Passed, with 30,664 events and 21 faults. |
 | `--tls` | 9853 | Passed, with 42,365 events and 17 faults. |
 
-There was no time for `old-voter`, `new-release`, Kafka 3.9, or the shop job with `--operations --disasters`. No storm has yet been run with the leaders spread.
+There was no time for `new-release`, Kafka 3.9, or the shop job with `--operations --disasters`. No storm has yet been run with the leaders spread.
 
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
