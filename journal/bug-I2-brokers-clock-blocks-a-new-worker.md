@@ -24,4 +24,4 @@ the worker shares a wrong clock with the broker that agrees. It goes on by itsel
 ## Attacked
 On real processes under TLS, ACLs and a quota, each of three brokers in turn was 40 s ahead while the worker restarted. In one run the job went on within 7 s each time.
 In a second, the broker whose clock had just been set back lost its partitions, so that only two led any of the journal's. That is one against one, and the job waited as described above, with no wrong result.
-A probe is no fence, and the simulator's checks of fences and of trimming pass now that every term of a job with timers sends some. Probes in a partition that no term uses are not trimmed until one does.
+A probe is no fence. Probes in a partition that no term uses were not trimmed, which is [H22](bug-H22-probes-in-unused-journals.md).

@@ -10,7 +10,8 @@
 
 At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-checks.md#runs-of-tidewater-chaos) on crowded cores. Their stores were too large at rest, which the fix of K20 may have mended. Both were [run again](promise-checks.md#runs-of-tidewater-chaos) after it, on three crowded cores, and P7 held in both. Seed 9401 still failed P5, and seed 9404 was late in the drill with a slow follower. Both [were traced](#the-two-runs-whose-records-were-kept).
 
-`WarmUpTest.inputThatComesLateReachesEveryStageAndItsTimersButNoService` timed out three times at a load average of about 200. The warm-up's threads have the lowest priority, so we think that they starved. It takes about 25 s otherwise.
+`WarmUpTest.inputThatComesLateReachesEveryStageAndItsTimersButNoService` timed out three times at a load average of about 200. Its sample is drilled only once, at a low priority, and that drill ended after 20 s although the test waited two minutes.
+A busy loop on the test's core for its first 45 s makes it fail. It passes under that loop now that its drill may last as long as it waits. On one core that is never free it still fails.
 
 [The long runs](long-runs.md) also have a store that was still growing by 21%, and four reads of runs that were missing.
 

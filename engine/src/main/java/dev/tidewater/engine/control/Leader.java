@@ -72,6 +72,7 @@ final class Leader implements Exchange.Handler {
     private final Planning planning;
     private final StoreAudit audit;
     private final Collector collector;
+    private final UnusedJournals unusedJournals;
     private final Markers markers;
     private final Challenges challenges;
     private final JournalWatch journal;
@@ -98,6 +99,7 @@ final class Leader implements Exchange.Handler {
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.collector = new Collector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
+        this.unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, audit::hasFoundLosses, this::fence);
         this.closingTerms = new ClosingTerms(context);
@@ -350,6 +352,9 @@ final class Leader implements Exchange.Handler {
         closingTerms.tick();
         remedies.tick();
         lostTails.tick();
+        if (hasJournal()) {
+            unusedJournals.tick();
+        }
         tableWaits.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);

@@ -734,6 +734,45 @@ class TimeUnderFaultsTest {
         assertThat(whileItIsWrong).contains("out bob");
     }
 
+    @Test
+    void theProbesOfClocksAreTrimmedFromJournalPartitionsThatNoTermHasUsed() {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        cluster.kafka().grow(Cluster.TOPICS.journal(), 16);
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        send("ann", now());
+        runSeconds(120);
+
+        Log.Extent last =
+                cluster.kafka().partitions(Cluster.TOPICS.journal()).getLast().extent();
+        assertThat(last.end()).isPositive();
+        assertThat(last.start()).isEqualTo(last.end());
+        assertThat(published).containsExactly("out ann");
+    }
+
+    @Test
+    void soAreThoseBehindTheFenceOfAPartitionsLastTerm() {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(10);
+        SimPartition last = cluster.kafka().partitions(Cluster.TOPICS.journal()).getLast();
+        cluster.workers().forEach(Machine::kill);
+        runSeconds(10);
+        long fencedEnd = last.extent().end();
+        cluster.boot(cluster.workers().getFirst());
+        runSeconds(120);
+
+        Log.Extent extent = last.extent();
+        assertThat(extent.end()).isGreaterThan(fencedEnd);
+        KnownBug.expectFailure(
+                "H22",
+                "records kept",
+                () -> assertThat(extent.end() - extent.start())
+                        .as("records kept")
+                        .isLessThanOrEqualTo(1));
+    }
+
     /** The worker restarts on a machine that is two hours ahead, with a broker that does not lead its journal. The third may be down. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

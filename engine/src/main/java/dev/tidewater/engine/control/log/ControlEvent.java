@@ -87,6 +87,10 @@ public sealed interface ControlEvent {
     @Case(10)
     record Advanced(@Field(1) Term term, @Field(2) RecoveryPoint point) implements ControlEvent {}
 
+    /** A journal partition that no term has used holds only probes before this offset, so it may be trimmed to there. */
+    @Case(142)
+    record ProbesPassed(@Field(1) int journal, @Field(2) long offset) implements ControlEvent {}
+
     /** A plan is over. This is only for the record. */
     @Case(11)
     record Concluded(@Field(1) PastPlan plan) implements ControlEvent {}

@@ -98,9 +98,11 @@ public final class ControlState {
                         List.of(),
                         timeoutMillis));
                 nextTerm = admission.term().number() + 1;
-                while (journalEnds.size() <= admission.journal()) {
-                    journalEnds.add(0L);
-                }
+                includeJournal(admission.journal());
+            }
+            case ControlEvent.ProbesPassed(int journal, long offset) -> {
+                includeJournal(journal);
+                journalEnds.set(journal, offset);
             }
             case ControlEvent.Planned planned -> {
                 plan = planned.plan();
@@ -136,6 +138,12 @@ public final class ControlState {
             case ControlEvent.CallHung(HungCall call) -> hungCalls.add(call);
             case ControlEvent.HangCleared(CallSite site, boolean retried) -> clearHang(site, retried);
             case ControlEvent.Restated restated -> restore(restated);
+        }
+    }
+
+    private void includeJournal(int journal) {
+        while (journalEnds.size() <= journal) {
+            journalEnds.add(0L);
         }
     }
 

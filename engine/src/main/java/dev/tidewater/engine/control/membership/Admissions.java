@@ -106,11 +106,20 @@ public final class Admissions {
         return context.nanos() - lastAdmissionNanos > context.failureTimeoutNanos() / 2;
     }
 
+    /** Whether a term has a journal partition, or a worker that is being admitted. */
+    public boolean isTaken(int journal) {
+        return takenJournals().get(journal);
+    }
+
     private int freeJournal() {
+        return takenJournals().nextClearBit(0);
+    }
+
+    private BitSet takenJournals() {
         BitSet taken = new BitSet();
         context.state().members().forEach(member -> taken.set(member.admission().journal()));
         underWay.values().forEach(taken::set);
-        return taken.nextClearBit(0);
+        return taken;
     }
 
     private void admit(Message.Join join, int journal) {

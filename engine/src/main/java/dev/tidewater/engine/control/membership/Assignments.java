@@ -96,6 +96,7 @@ public final class Assignments {
                     ControlEvent.OfRepeats _,
                     ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
+                    ControlEvent.ProbesPassed _,
                     ControlEvent.Concluded _,
                     ControlEvent.Restated _ -> {}
         }

@@ -1,0 +1,18 @@
+# H22. Probes of clocks stay in journal partitions that no term uses
+
+**Open.** Rank 3, broken promise. In a job with timers, a time to live or event time that has shrunk, a journal partition that is no longer used can grow by one small record for each worker and hour. It is trimmed when the job next has that many workers.
+
+## How it showed
+`ChaosIT` failed P7 with the shop job, on `5a70842a`. A partition that no term had ever used kept 12 records.
+
+## Cause
+The fix of [H20](bug-H20-worker-and-journal-share-a-wrong-time.md) has every such term append a probe to one journal partition of each broker. The collector trimmed a partition only as far as its terms had got.
+
+## Fix
+Every 45 s the leader reads the partitions that no term has used, and logs how far they hold nothing but probes (`UnusedJournals`). The collector then trims them.
+The offset is logged since `--recover-job` would take any other trim for a term that it cannot see. That costs a new event in the control log, which earlier controllers cannot read.
+
+The scan stops at a fence, so probes behind the last fence of a partition stay. Nothing has been tried for those. The direction is to pass the fence too, once it is shown that its term, if it wakes, stops at the trim.
+
+## Test
+`TimeUnderFaultsTest.theProbesOfClocksAreTrimmedFromJournalPartitionsThatNoTermHasUsed` fails without the fix. `soAreThoseBehindTheFenceOfAPartitionsLastTerm` is expected to fail.
