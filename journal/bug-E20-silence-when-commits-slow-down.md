@@ -30,3 +30,11 @@ The longest time with no result is now 8, 20, 32 and 34 s for writes of 6, 9, 10
 
 ## Test
 `SlowCommitsTest.resultsGoOnComingWhenAWriteTakes` allows four writes' time with no result. It fails for 9 and 11 s without the fix. The run on real processes has not been repeated.
+
+## Attacked
+Somebody who did not write the fix has only read it, and found no fault.
+
+- `awaitCommit` waits for one commit, which it asks for, and which a search would have needed too. If that one is too old as well, the queue searches. A finisher has no commits of its own, and never waits so.
+- Records that may have been sent never take the new paths, and every batch still passes the check of its evidence's age.
+- While the journal is waived, a commit counts at once and ends the wait, but is no new evidence. So the queue searches as before. The last real commit is then reported again and again, which can double the lifetime once, and no more.
+- The queue hears twice of the commit that it waited for. The second time doubles nothing, and can at worst end a new wait early, which costs a search.

@@ -16,3 +16,14 @@ The scan stops at a fence, so probes behind the last fence of a partition stay. 
 
 ## Test
 `TimeUnderFaultsTest.theProbesOfClocksAreTrimmedFromJournalPartitionsThatNoTermHasUsed` fails without the fix. `soAreThoseBehindTheFenceOfAPartitionsLastTerm` is expected to fail.
+
+## Attacked
+Somebody who did not write the fix has only read it, and ran nothing against it.
+
+**No way was found for the trim to delete what counts, or to fail a worker.** The scan stops at the first commit or fence. Its result is dropped if a term has the partition, is being given it, or has ended there meanwhile.
+A later term starts at an end that no deposed broker can give, and so behind the trim. The trim waits for the control log, and still spares every span that a checkpoint needs.
+
+**It can make `--recover-job` refuse a job that it used to recover.** The trim does not wait for the store's copy of the control state to have the new offset. If the control log is lost between the two,
+the recovery says that the partition "has been trimmed past all that the copy of its control log knows of", although no range has moved, and only a savepoint helps. No answer is wrong.
+That time is usually a few seconds at most, after a worker's start or its hourly probe. It lasts for as long as the store is down or a savepoint is under way, since no copy is made then.
+The trim after a term's end has the same gap. No test shows this. The direction is to trim only to the offset in the last copy that was uploaded.

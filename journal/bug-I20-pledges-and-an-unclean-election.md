@@ -16,3 +16,8 @@ It does not cover an operator who moves a cut-off leader's partition to a broker
 
 ## Test
 `PledgesTest.aReplicaThatIsOutOfSyncIsAskedTooSinceAnUncleanElectionCanChooseIt` fails without the fix.
+
+## Attacked
+Somebody who did not write the fix has only read it, and found no fault. The replicas include all that used to be asked, so the pledges hold in no case in which they did not before.
+Replicas that a reassignment adds are asked once the leader has heard of it, and a broker holds back an unclean election for its pledge as it does any other.
+The cost lasts for as long as a dead broker is a replica, so one that is gone for good must have its partitions reassigned.

@@ -36,9 +36,27 @@ Somebody who wrote none of those changes read them against `8f8842b8`. The two t
 | `--operations` with `--disasters` | No run that used to be possible has changed, and naming one of the three losses is still refused. |
 
 ## Changed after that reading
-These have had no second reader.
+This is what their author said. [The third reading](#the-third-reading) covers both.
 
 | change | why it is no weaker |
 | --- | --- |
 | The trial `clocks` lets a broker refuse the check's events for their stamps, while its clock is over two minutes behind and for 3 s after. | The fault is the same. Such a refusal used to leave the run with no verdict, and any other failure to send still does. A refused event is in no log of the judge's, so a result of it breaks a promise. |
 | The check [spreads the partitions' leaders](bug-E21-one-broker-led-everything.md) before its load. | It judges as before, and a fault of any broker now hits leaders. |
+
+## The third reading
+Somebody who wrote none of these changes read each, with its history since `8f8842b8`. No test was run for this.
+
+| change | verdict |
+| --- | --- |
+| `WarmUpTest`'s longer drill | **Sound, but looser in time.** The drill may last two minutes in place of 20 s, which is as long as the test always said that it would wait. Its job, input and assertions are the same, and no promise rests on the 20 s. The other cases keep the short drill. |
+| `Trials.promote` | As strict. It accepts the refusal of a drain only for a worker with other code, and the drain must then work with a second one. That one is killed, so the first still dies alone. It does not demand the refusal, which `UpgradeFailoverTest` does. |
+| the spread of the leaders | Stricter in its faults, and a failure to spread is an error of the check. **It has one blind spot:** each partition that it moves gets three replicas, so it would partly mend a topic that the job had created with fewer. Partitions that are added later are not spread. |
+| the refusals in `clocks` | As strict. It takes only Kafka's message about a stamp, while a broker is 600 s behind and for 3 s after. An event that was written, and refused on a retry, would raise a false alarm, and could not hide one. |
+| the tightening of `RequestChecker` | Stricter. Each excuse needs an exception or an early retry, and covers one key. The engine names the key right after it says that it retries early, so that flag cannot excuse a later call. |
+| the tightening of `ExactlyOnceChecker` | Stricter: it adds a condition to the excuse. A caller that names no producer is judged as before. |
+| the tightening of `BalanceTest` | Stricter: it adds a condition to the wider band. |
+| `LoneCopyIT`'s case of I10 | **Stricter, but another case.** It may no longer fail, and has a stranger's batch and a control. It takes its receipts from a real search, where it used to make one with no batch. So a crash before the first survey of an earlier build's receipt, which [I10](bug-I10-lost-output-tail-on-kafka-3-9.md) cannot see, has no test now. |
+| `UnseenRestartTest` | As strict. Its comparison leaves out only the new field `visit`, and its broker now tells a lost receipt by its batch, which the later receipt does not share. The rest is new cases. |
+| `SavepointsIT`'s interrupted upgrade | Stricter in what it asserts: all as before, and exactly one complete savepoint. A kill that comes late would test less. No test now runs a one-way `upgrade` of the shop job without an interruption. |
+| `UpgradeFailoverTest.aLoneWorkerWithTheNewCodeIsGivenNothingSoItsDeathStrandsNothing` | **Weaker, and rightly.** The half that went required a job to stay one worker short, which [broke PR54](bug-X21-lone-new-worker-is-never-used.md), and two new cases require the opposite. If an old worker dies and then the only new one, ranges wait again. That is [K36](bug-K36-one-way-upgrades.md), which is open. |
+| `SilentMistakesTest` | Stricter. It has only gained cases, and no assertion has changed. |
