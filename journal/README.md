@@ -304,6 +304,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K62](bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
 - [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
 - [K66](bug-K66-changed-tests-with-no-second-reader.md). Changes to fault tests had had no second reader
+- [E21](bug-E21-one-broker-led-everything.md). In the check of the promises, one broker led every partition
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
@@ -318,6 +319,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
 - [E5](bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [E6](bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
+- [H22](bug-H22-probes-in-unused-journals.md). Probes of clocks stay in journal partitions that no term uses
 - [X20](bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md). Notes that did not fit blocked an upgraded job after a crash or a merge
 - [Y20](bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
