@@ -30,3 +30,5 @@ The longest time with no result is now 8, 20, 32 and 34 s for writes of 6, 9, 10
 
 ## Test
 `SlowCommitsTest.resultsGoOnComingWhenAWriteTakes` allows four writes' time with no result. It fails for 9 and 11 s without the fix. The run on real processes has not been repeated.
+
+The fix changed how the planted bug `send-on-a-search-alone` shows. `OrderChecker` caught it at seed 14 before, and in none of 2,000 seeds after. `ExactlyOnceChecker` catches it at seed 417, so the entry now names that checker.
