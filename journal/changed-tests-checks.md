@@ -60,3 +60,5 @@ Somebody who wrote none of these changes read each, with its history since `8f88
 | `SavepointsIT`'s interrupted upgrade | Stricter in what it asserts: all as before, and exactly one complete savepoint. A kill that comes late would test less. No test now runs a one-way `upgrade` of the shop job without an interruption. |
 | `UpgradeFailoverTest.aLoneWorkerWithTheNewCodeIsGivenNothingSoItsDeathStrandsNothing` | **Weaker, and rightly.** The half that went required a job to stay one worker short, which [broke PR54](bug-X21-lone-new-worker-is-never-used.md), and two new cases require the opposite. If an old worker dies and then the only new one, ranges wait again. That is [K36](bug-K36-one-way-upgrades.md), which is open. |
 | `SilentMistakesTest` | Stricter. It has only gained cases, and no assertion has changed. |
+| the planted bug `send-on-a-search-alone`, which now names `ExactlyOnceChecker` | **As strict, but harder to find.** The patch, the job and the 2,000 seeds are the same, and the seed must still pass without the bug. CI on `5a70842a` failed on it, since `OrderChecker` missed it after [E20](bug-E20-silence-when-commits-slow-down.md). In that run it made a result come twice in at least five seeds, the first of them 417. Two other planted bugs still need `OrderChecker`. |
+| the planted bug `search-from-the-latest-floor`, with a new anchor | As strict. The same CI run failed on it, since its text occurred twice after E20. It makes the same assignment one statement earlier, and nothing between reads the floor. |

@@ -151,7 +151,21 @@ These runs of `tidewater chaos` were of `34256098`, with storms of a minute, on 
 | `--job shop` | 9851 | Passed, with 30,664 events and 21 faults. |
 | `--tls` | 9853 | Passed, with 42,365 events and 17 faults. |
 
-There was no time for `new-release`, Kafka 3.9, or the shop job with `--operations --disasters`. No storm has yet been run with the leaders spread.
+There was no time for `new-release`, Kafka 3.9, or the shop job with `--operations --disasters`.
+
+## The runs of `220b859a`
+They ran one after the other on eight cores, beside a full CI, at a load average of about 20 to 60. These are the first storms with the leaders spread.
+
+| seed | seconds or trials | verdict |
+| --- | --- | --- |
+| 9901 | 60 | Passed, with 128,933 events and 25 faults. |
+
+These runs of others failed shortly before. They are recorded as they were reported.
+
+| build | run | verdict |
+| --- | --- | --- |
+| `5a70842a` | `ChaosIT`, with the shop job | **Failed** P7: a journal partition that no term had used kept its probes ([H22](bug-H22-probes-in-unused-journals.md)). |
+| `2038347b` | `chaos --job shop --kafka 3.9 --operation unclean-election --duration 10s`, seed 989609 | **Failed** to catch up after its storm, on four cores at a load average of about 100. It was still progressing, with 134,278 outputs to come, and was ended before its checkers ran. So nothing is known of its answers. |
 
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
