@@ -154,11 +154,12 @@ These runs of `tidewater chaos` were of `34256098`, with storms of a minute, on 
 There was no time for `new-release`, Kafka 3.9, or the shop job with `--operations --disasters`.
 
 ## The runs of `220b859a`
-They ran one after the other on eight cores, beside a full CI, at a load average of about 20 to 60. These are the first storms with the leaders spread.
+They ran one after the other on eight cores, beside a full CI, at a load average of about 20 to 70. These are the first storms with the leaders spread.
 
 | seed | seconds or trials | verdict |
 | --- | --- | --- |
 | 9901 | 60 | Passed, with 128,933 events and 25 faults. |
+| 9902 | all the usual trials but `large-reads` and `backlog`, with a storm of 30 s | Passed, with 110,287 events and 42 faults. No broker refused an event in `clocks`. There was no time for the other two trials. |
 
 These runs of others failed shortly before. They are recorded as they were reported.
 
