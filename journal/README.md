@@ -259,7 +259,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [H2](bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stayed good for too long if a node and the journal's broker shared a wrong clock
 - [H21](bug-H21-floor-outlasts-an-earlier-leader.md). A record was published twice after a leader came back in an unclean election
 - [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
-- [I10](bug-I10-lost-output-tail-on-kafka-3-9.md). On Kafka 3.9 an output's lost tail could go unreported
 - [I2](bug-I2-brokers-clock-blocks-a-new-worker.md). One broker's wrong clock stopped a job with a time to live once a worker restarted
 - [I20](bug-I20-pledges-and-an-unclean-election.md). Pledges left out a replica that an unclean election could choose
 - [I3](bug-I3-leader-cut-from-an-output.md). A failover waits while the leading controller is cut off from an output's broker
@@ -320,6 +319,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [E5](bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [E6](bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
 - [H22](bug-H22-probes-in-unused-journals.md). Probes of clocks stay in journal partitions that no term uses
+- [I10](bug-I10-lost-output-tail-on-kafka-3-9.md). On Kafka 3.9 an output's lost tail could go unreported
 - [X20](bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md). Notes that did not fit blocked an upgraded job after a crash or a merge
 - [Y20](bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation

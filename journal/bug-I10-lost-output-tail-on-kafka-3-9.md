@@ -1,6 +1,6 @@
 # I10. On Kafka 3.9 an output's lost tail could go unreported
 
-**Fixed.** Rank 3, lost data.
+**Open.** Rank 3, lost data. On Kafka 3.9, if an output's only copy loses its tail in the first seconds after a job has moved here from an earlier build, `status` may not report the results that are gone. Use Kafka 4.4, or give outputs three replicas.
 
 ## How it showed
 It was found by reading, with the fix of [K51](bug-K51-kafka-3-9-and-lost-disks.md), and a real 3.9 broker confirms it.
@@ -31,3 +31,5 @@ The first fix doubted only the receipts that were held when a new socket was not
 A process that wrote to an old broker and never read from one did not know it for old. The rules above mend both.
 
 No receipt was taken for lost while 3.9 compacted and then deleted a topic with tombstones and aborted transactions.
+
+What is left is a receipt of an earlier build that names no batch, until its first survey. That has no test.

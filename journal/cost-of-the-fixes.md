@@ -65,5 +65,9 @@ These read whole meters as they move, with skewed traffic, which is where [calls
 | steady p99, ms | 43, 44, 41 | 42, 47, 46 |
 | longest wait in the first seconds, from a cold cache, ms | 423, 465, 586 | 555, 626, 788 |
 
+## A comparison that gave no figures
+`grow-shrink-kill` was also tried with `6bfbb9f` and `e0c7340`. The host held the processors back for 840 to 2,060 processor-seconds in each run, and five of the six were ended at a limit of 160 s, among them all three of the new build.
+The one that finished was of the old build, and added 613 ms. So the fixes after `1e2fa92` have not been timed.
+
 ## Not measured
 We have not measured throughput, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.
