@@ -308,6 +308,10 @@
   <profiles>
     <profile>
       <!-- Flink and Kafka Streams, to measure against. `./tidewater bench` builds them when a run needs them. -->
+      <!--
+        It gains the comparison with other engines. Off by default, since it downloads and builds both, and no node
+        needs them. Turn it on when you change the benchmarks. No gain was measured. See journal/fair-peers.md.
+      -->
       <id>peers</id>
       <modules>
         <module>bench/peers/job</module>
@@ -318,6 +322,11 @@
     </profile>
     <profile>
       <!-- What `./tidewater test` builds with: format, warnings, Error Prone and NullAway all fail the build. -->
+      <!--
+        It finds mistakes before any test runs. Off by default, so that a first build or a demo does not wait for the
+        checks: the strict build took 1:06. Turn it on before a commit. What it finds was not counted. See
+        journal/running-the-tests.md.
+      -->
       <id>strict</id>
       <build>
         <plugins>

@@ -12,6 +12,8 @@ scrape_configs:
     # A node without --secrets answers only to addresses and to the names in --http, --advertise and --http-name.
     static_configs:
       - targets: ["ctl:8000", "host1:8001", "host2:8001"]
+    # The three settings below let Prometheus scrape over TLS. Off by default, since nodes have no TLS unless they are
+    # given --secrets. Turn them on when they are. No gain was measured. See journal/tls.md.
     # For nodes that run with --secrets:
     # scheme: https
     # authorization: { credentials_file: /etc/tidewater/read.token }

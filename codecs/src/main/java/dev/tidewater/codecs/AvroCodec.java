@@ -78,6 +78,9 @@ public final class AvroCodec<T> implements Codec<T> {
         return codec;
     }
 
+    // Keeps stored keys with a map in them reachable. Off by default, since equal keys can then have different bytes.
+    // Turn it on when an upgrade is refused with its name, or the keys of an output must keep their bytes. No gain
+    // was measured. See journal/bug-V9-answers-and-encodings.md.
     /**
      * Writes each map in its own order, as earlier releases did, so equal values may give different bytes. It is only for keys
      * with a map in them that such a release has stored.

@@ -59,9 +59,14 @@ public final class Compare implements Callable<Integer> {
     @Nullable
     Path out;
 
+    // Compares the engines on a broker that keeps its writes through a power cut. Off by default, since replicated
+    // brokers do not flush, and the disk would hide the engines. Turn it on to compare them on a lone broker. No gain
+    // was measured. See journal/fair-peers.md.
     @Option(names = "--fsync", description = "Have the broker flush every write.")
     boolean fsync;
 
+    // Saves repeating the runs of an interrupted comparison. Off by default, since kept runs may be of another build.
+    // Turn it on when nothing has changed since. No gain was measured. No journal entry is about it.
     @Option(names = "--resume", description = "Keep the runs that --out already has, good or bad, and make the rest.")
     boolean resume;
 

@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "everyday", description = "One machine, every day: grow and shrink under load.")
 class Everyday extends Scenario {
+    // Measures more rescales on one load of the history. Off by default, since each makes the run longer. Turn it on
+    // when the history is large. No gain was measured. No journal entry is about it.
     @Option(
             names = "--again",
             paramLabel = "PEAK",

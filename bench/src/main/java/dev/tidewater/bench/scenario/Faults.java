@@ -19,6 +19,9 @@ import picocli.CommandLine.Option;
             "It causes no fault itself: the machines do, at those commands. See bench/machines."
         })
 final class Faults extends Scenario {
+    // Reports the partitions that a fault strikes apart from the rest. Off by default, since the benchmark does not
+    // know whom you strike. Turn it on when you strike workers yourself. No gain was measured. No journal entry is
+    // about it.
     @Option(
             names = "--victims",
             paramLabel = "FAULT=WORKER,...",

@@ -24,6 +24,8 @@ final class LargeKey extends QueryScenario {
     @Option(names = "--entries", defaultValue = "10000000", description = "In each partition's one key.")
     int entries;
 
+    // Gives the baseline for a large key: the same entries as small keys. Off by default, since the scenario is about
+    // one large key. Turn it on for that comparison. No gain was measured. See journal/nexmark.md.
     @Option(names = "--spread", description = "For comparison, give each entry a key of its own.")
     boolean spread;
 

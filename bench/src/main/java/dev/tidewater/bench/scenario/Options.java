@@ -44,6 +44,9 @@ final class Options {
             description = "Quarter hours of history a meter; 24 is short.")
     int historySlots;
 
+    // Loads the history sooner: live traffic began after 166 s and not 573 s, in single runs on a busy machine. Off
+    // by default, since the job then starts from a savepoint with a cold cache, and not from its own input. Turn it
+    // on for a large history. See journal/bulk-import.md.
     @Option(
             names = "--import",
             description =
@@ -75,6 +78,9 @@ final class Options {
     @Option(names = "--warm-up", defaultValue = "15s", description = "Live traffic before anything is measured.")
     Duration warmUp;
 
+    // Keeps a backlog from the start out of the steady figures. Off by default, since it may lower the rate, so that
+    // runs no longer compare. Turn it on on machines whose capacity you do not know. No gain was measured. See
+    // journal/scale.md.
     @Option(
             names = "--settle",
             defaultValue = "0s",
@@ -100,6 +106,9 @@ final class Options {
             description = "A quarter hour begins this long after the first command or failure.")
     Duration quarterHourAt;
 
+    // Shows a rescale without the misses that a new quarter hour brings. Off by default, since it leaves out the
+    // hardest case: an early build added 3.2 to 9.6 s with one, and 0.5 to 0.8 s without. Turn it on only to tell
+    // those two costs apart. See journal/quarter-hour.md.
     @Option(names = "--avoid-quarter-hour", description = "Start at the beginning of one instead.")
     boolean avoidQuarterHour;
 
@@ -110,6 +119,8 @@ final class Options {
             description = "Meters billed at the end, to show lost history.")
     int billed;
 
+    // Checks every meter's history. Off by default, since that reads all the state. Turn it on after a change to
+    // state or to moves. Its cost was not measured. See journal/bulk-import.md.
     @Option(names = "--bill-all", description = "Bill every meter at the end.")
     boolean billAll;
 
@@ -159,9 +170,14 @@ final class Options {
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "For each worker's JVM; repeatable.")
     List<String> workerJvmOptions = new ArrayList<>();
 
+    // Measures the job with TLS everywhere. Off by default, since the other figures are without it: it added 2.6 ms
+    // to steady p99 and 14% to the workers' processor time (docs/security.md). Turn it on to size a job that has
+    // --secrets. It gains no speed. See journal/tls.md.
     @Option(names = "--secure", description = "Use TLS between nodes, for HTTP, and for every client of Kafka.")
     boolean secure;
 
+    // Shows what one core does. Off by default, since a worker's compiler and collector then share that core. Turn it
+    // on for figures by the core. No gain was measured. No journal entry is about it.
     @Option(names = "--pin", description = "Once the history is in, confine each worker to one core with taskset.")
     boolean pin;
 

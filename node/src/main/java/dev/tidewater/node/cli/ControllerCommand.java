@@ -22,6 +22,9 @@ final class ControllerCommand implements Runnable {
     @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "For other nodes.")
     private Endpoint listen;
 
+    // Saves creating the topics by hand. Off by default, since a misspelt input would become a new, empty topic. Turn
+    // it on where the job's Kafka user may create topics and nobody else does. No gain was measured. See
+    // journal/bug-K22-five-defects-for-a-new-user.md.
     @Option(
             names = "--partitions",
             paramLabel = "N",

@@ -46,6 +46,9 @@ final class GetCommand implements Runnable {
     @Option(names = "--limit", paramLabel = "N", description = "The most entries for each key. Default: 1000.")
     private @Nullable Integer limit;
 
+    // Answers at once, without confirming that the owner still owns the key. Off by default, since a fenced owner
+    // then shows the past. Turn it on where an older answer does no harm. The time that it saves was not measured.
+    // See journal/reads.md.
     @Option(names = "--stale", description = "Accepts a faster answer that may be older than one already seen.")
     private boolean stale;
 

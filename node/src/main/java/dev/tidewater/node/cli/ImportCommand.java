@@ -75,6 +75,9 @@ final class ImportCommand implements Runnable {
     @Option(names = "--arg", paramLabel = "NAME=VALUE", description = "Gives the generator an argument.")
     private Map<String, String> arguments = Map.of();
 
+    // Imports state that the stage does not declare. Off by default, since such a name is usually misspelt, and the
+    // job would never read it. Turn it on for a state that the job uses but leaves out of keeping(...). No gain was
+    // measured. See journal/bug-C15-misspelt-state.md.
     @Option(
             names = "--undeclared-state",
             paramLabel = "NAME",
@@ -106,6 +109,9 @@ final class ImportCommand implements Runnable {
                     "Where the job is to start reading: earliest, latest, exported (as the files' ranges say), or a file of TOPIC,PARTITION,OFFSET lines.")
     private String start;
 
+    // Carries an old watermark over, so that closed windows stay closed. Off by default, since every event up to it
+    // is then late. Turn it on when the imported state already holds all events up to that time. No gain was
+    // measured. No journal entry is about it.
     @Option(
             names = "--watermark",
             paramLabel = "MILLIS",
@@ -131,6 +137,9 @@ final class ImportCommand implements Runnable {
     @Option(names = "--label", paramLabel = "TEXT", description = "To remember it by.")
     private String label = "";
 
+    // Spreads an import over several machines. Off by default, since each shard reads all the input and finish-import
+    // must follow. Turn it on when one machine is too slow: four threads of a busy one took 108 s for 4.7 GB. The
+    // gain of shards was not measured. See journal/bulk-import.md.
     @Option(
             names = "--shard",
             paramLabel = "I/N",

@@ -65,11 +65,16 @@ final class SavepointCommand {
     void take(
             @ArgGroup(multiplicity = "1") Target target,
             @Option(names = "--label", paramLabel = "TEXT", description = "To remember it by.") Optional<String> label,
+            // Lets the next job repeat no result. Off by default, since the job then processes nothing more, for
+            // good. Turn it on when another job is to take over from this savepoint. No gain was measured. See
+            // journal/bug-C5-stop-at-a-savepoint.md.
             @Option(
                             names = "--stop",
                             description =
                                     "Stops the job there for good, so that a job which starts from it repeats nothing.")
                     boolean stop,
+            // Frees the caller at once. Off by default, since the savepoint may yet fail. Turn it on when something
+            // else watches savepoint list. No gain was measured. No journal entry is about it.
             @Option(names = "--no-wait", description = "Prints its id as soon as it is begun.") boolean noWait,
             @Mixin Output output) {
         RemoteSavepoints savepoints = new RemoteSavepoints(target.job());
@@ -151,6 +156,9 @@ final class SavepointCommand {
     void delete(
             @Parameters(paramLabel = "ID") String id,
             @ArgGroup(multiplicity = "1") Where where,
+            // Frees the space of a savepoint that is claimed or incomplete. Off by default, since a job that still
+            // reads it loses its state. Turn it on when those jobs are gone for good. No gain was measured. See
+            // journal/bug-Q7-untrue-answers-about-deleted-savepoints.md.
             @Option(
                             names = "--force",
                             description = "Even if it is incomplete or in use, because those jobs are gone for good.")
@@ -202,10 +210,16 @@ final class SavepointCommand {
                             paramLabel = "STAGE",
                             description = "Whose input to copy, if the job has several.")
                     Optional<String> stage,
+            // Copies what is left when retention or compaction has taken unread records. Off by default, since those
+            // are never counted. Turn it on when you accept that loss. No gain was measured. See
+            // journal/changing-inputs.md and journal/bug-Q1-copy-of-a-compacted-input.md.
             @Option(
                             names = "--skip-lost-input",
                             description = "Goes on without the unread records that the input no longer has.")
                     boolean skipLostInput,
+            // Lets a copy go on when a key's timestamps contradict its partitions. Off by default, since only the
+            // operator knows which order is right. Turn it on when the copy is refused for that. No gain was
+            // measured. See journal/bug-C3-copy-unread.md.
             @Option(
                             names = "--key-order",
                             paramLabel = "partitions|timestamps",

@@ -20,6 +20,9 @@ final class ScalingOptions {
     private static final Pattern BOUNDS = Pattern.compile("([0-9]{1,6})\\.\\.([0-9]{1,6})");
     private static final Duration SHORTEST_WINDOW = Duration.ofSeconds(2);
 
+    // Has the workers ready before a daily peak. In a model, scaling by load alone left the job over ten seconds
+    // behind for 105 s after a sudden one. Off by default, since only the operator knows the day's shape. Turn it on
+    // when peaks come at known times. A schedule's own gain was not measured. See journal/autoscaling.md.
     @Option(
             names = "--schedule",
             split = ",",
@@ -39,6 +42,10 @@ final class ScalingOptions {
             description = "How long before a scheduled growth its machines are asked for. Default: 10m.")
     private Duration lead = Duration.ofMinutes(10);
 
+    // Sizes the job by its load. In a model of 200 workers with an evening of +60%, it made 6 rescales in a day and
+    // used 224 workers on average. Off by default, since it needs bounds, a rate for each worker and something that
+    // starts machines. Turn it on when the load changes at times that you cannot foresee. Its gain on a real cluster
+    // was not measured. See journal/autoscaling.md.
     @Option(
             names = "--autoscale",
             paramLabel = "MIN..MAX",
@@ -51,11 +58,18 @@ final class ScalingOptions {
             description = "The rate a second that --autoscale aims for.")
     private @Nullable Long eventsPerWorker;
 
+    // Lets a scheduler's number of replicas be the job's size. Off by default, since it leaves no warm spare for a
+    // failure. Turn it on where Kubernetes or the like starts and stops the workers. No gain was measured. No journal
+    // entry is about it.
     @Option(
             names = "--use-all-workers",
             description = "Runs on every warm worker that joins, so that starting or stopping workers is the rescale.")
     private boolean useAllWorkers;
 
+    // Keeps the controller from moving ranges by itself. Off by default, since spreading helps: under Zipf 1.1
+    // traffic one plan took the busiest of four workers from about 1.25 times the mean to 1.05. Turn it on when
+    // ranges must move only on your order, as in a measurement. Its own gain was not measured. See
+    // journal/autoscaling.md.
     @Option(names = "--leave-hot-ranges", description = "Does not split and spread ranges whose worker stays hot.")
     private boolean leaveHotRanges;
 

@@ -18,11 +18,16 @@ final class SkipRecordCommand implements Callable<Integer> {
     @Mixin
     private SiteOptions site;
 
+    // Keeps a copy of the skipped record. Off by default, since not every stage has a dead-letter topic. Turn it on
+    // when yours has one, and the record may be wanted later. No gain was measured. See journal/remedies.md.
     @Option(
             names = "--dead-letter",
             description = "Sends it to the stage's dead-letter topic. Otherwise it is dropped.")
     private boolean deadLetter;
 
+    // Skips a record that no worker names. Off by default, since a wrong offset would drop a sound record. Turn it on
+    // when status cannot name the record and you have found it yourself. No gain was measured. See
+    // journal/remedies.md.
     @Option(names = "--force", description = "Even if no worker reports it, as when it kills each one that runs it.")
     private boolean force;
 

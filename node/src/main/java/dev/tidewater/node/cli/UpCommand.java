@@ -47,6 +47,10 @@ final class UpCommand implements Runnable {
     @Option(names = "--workers", paramLabel = "N", description = "How many workers run it.")
     private @Nullable Integer workers;
 
+    // Keeps warm workers for a rescale or a failure. Off by default, since each takes a heap and does no work. Turn
+    // it on before you rescale, or to see a failover as it is in production. Only the warm-up was measured: on a
+    // crowded machine a grow added 739 ms to p99 with none, and 45 to 203 ms with it. See
+    // journal/warm-up-on-real-input.md.
     @Option(names = "--spares", paramLabel = "N", description = "Idle workers, for a rescale or a failure. Default: 0.")
     private @Nullable Integer spares;
 
@@ -59,9 +63,16 @@ final class UpCommand implements Runnable {
     @Option(names = "--bootstrap", paramLabel = "HOST:PORT", description = "A Kafka to use. Default: start one.")
     private @Nullable String bootstrap;
 
+    // Saves creating the input by hand. Off by default, since a misspelt name would become a new, empty topic. Turn
+    // it on for a trial on a Kafka that lacks the topic. No gain was measured. See
+    // journal/bug-K22-five-defects-for-a-new-user.md.
     @Option(names = "--create-input", description = "With --bootstrap: creates the job's input if it is missing.")
     private boolean createInput;
 
+    // Takes the flush of every write, which is most of an event's latency with many partitions, out of the local
+    // Kafka. Off by default, since a lone broker has no second copy: with it, power cuts lost acknowledged records.
+    // Turn it on for demos, tests and data that you can lose. No figure for its gain is recorded. See
+    // journal/faults-on-separate-machines.md.
     @Option(
             names = "--unflushed",
             description =
@@ -89,6 +100,8 @@ final class UpCommand implements Runnable {
             description = "Given to each controller, as in --controller-option=--schedule=17:00=8,23:00=5.")
     private @Nullable List<String> controllerOptions;
 
+    // Off by default. The same option in SecurityOptions says what it gains, why it is off and when to turn it on.
+    // See journal/tls.md.
     @Option(names = "--secrets", paramLabel = "DIR", description = SecurityOptions.SECRETS)
     private @Nullable Path secrets;
 

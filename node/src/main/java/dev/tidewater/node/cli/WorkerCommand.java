@@ -44,6 +44,10 @@ final class WorkerCommand implements Callable<Integer> {
             description = "How long it may take to hand over its ranges after SIGTERM. 0s exits at once. Default: 3m.")
     private Duration drainTimeout = Duration.ofMinutes(3);
 
+    // Lets new code be checked before its topics exist, so that a refused upgrade leaves none behind. Off by default,
+    // since a missing topic is otherwise a mistake that should be reported at once. Turn it on for the first worker
+    // of an upgrade that adds an output, as the upgrade command does. No gain was measured. See
+    // journal/bug-K22-five-defects-for-a-new-user.md.
     @Option(
             names = "--await-outputs",
             description = "Asks to join although some of the job's topics are missing, and waits for its outputs.")

@@ -105,6 +105,8 @@ public final class SavepointRoutes {
                 return Response.error(
                         HTTP_NOT_FOUND, request.isSet("force") ? stored.giveUp(id) : StoredSavepoints.unknown(id));
             }
+            // Off by default. The option --force in SavepointCommand says what force gains, why it is off and when to
+            // turn it on. See journal/bug-Q7-untrue-answers-about-deleted-savepoints.md.
             stored.delete(id, request.isSet("force"));
         }
         return Response.unlessFailed(

@@ -82,6 +82,8 @@ public final class StateRoutes {
                 request.bytesOf("from").findFirst(),
                 request.bytesOf("until").findFirst(),
                 request.parameter("limit").map(StateRoutes::limit).orElse(DEFAULT_LIMIT)));
+        // Off by default. JobRoutes says what stale=true gains, why it is off and when to turn it on. See
+        // journal/reads.md.
         boolean allowStale = request.isSet("stale");
         List<Read> reads = request.bytesOf("key")
                 .map(key -> new Read(stage.name(), KeyText.toKey(stage, key), cells, allowStale))

@@ -21,27 +21,42 @@ final class Options {
                     "metering, or shop: timers, windows, joins and re-keys, with savepoints, an upgrade and --sigterm. Default: ${DEFAULT-VALUE}.")
     String job = "metering";
 
+    // Checks drains under faults. Off by default, so that an old seed deals the faults that it always did. Turn it on
+    // after a change to draining; the shop job always has it. Its gain is coverage, and was not measured. See
+    // journal/long-runs.md.
     @Option(names = "--sigterm", description = "Adds SIGTERM to the faults, and requires clean drains between storms.")
     boolean sigterm;
 
+    // Checks the loss of all disks, controllers or brokers at once. Off by default, so that an old seed deals the
+    // faults that it always did. Turn it on before a release, and after a change to recovery or the broker. Its gain
+    // is coverage, and was not measured. See journal/long-runs.md.
     @Option(
             names = "--disasters",
             description =
                     "Adds faults that take all disks, all controllers or all brokers at once, or a broker's disk.")
     boolean disasters;
 
+    // Checks tokens and renewals under faults. Off by default, since most changes do not touch them, and TLS takes
+    // processor time. Turn it on before a release, and after a change to the transport or the API. Its gain is
+    // coverage, and was not measured. See journal/long-runs.md.
     @Option(
             names = "--tls",
             description =
                     "Turns on TLS and tokens everywhere, renews them after the first storm, and tries to get in without.")
     boolean tls;
 
+    // Checks the blocks and their remedies. Off by default, since it makes a run much longer, and changes what a seed
+    // deals. Turn it on before a release, and after a change to the use of Kafka or the store. Its gain is coverage,
+    // and was not measured. See journal/operations-in-chaos.md.
     @Option(
             names = "--operations",
             description =
                     "Adds what operators and networks do to Kafka and the store, and takes the ways out where that blocks the job.")
     boolean allOperations;
 
+    // Checks only the operations that you name. Off by default, for the same reasons as --operations. Turn it on to
+    // repeat one, or for those that come only by name. Its gain is coverage, and was not measured. See
+    // journal/operations-in-chaos.md and journal/bug-K60-deposed-broker-never-caught-its-bug.md.
     @Option(
             names = "--operation",
             split = ",",
@@ -69,6 +84,8 @@ final class Options {
     @Nullable
     Path directory;
 
+    // Leaves the record of a run that passed. Off by default, since it takes disk space. Turn it on to look into such
+    // a run. No gain was measured. No journal entry is about it.
     @Option(names = "--keep", description = "Keeps the directory even if every promise held.")
     boolean keep;
 

@@ -41,15 +41,21 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "How many to run at once (default: one a core).")
     private int threads = Runtime.getRuntime().availableProcessors();
 
+    // Shows whether the seeds reach the rare paths. Off by default, since the list is long. Turn it on after adding a
+    // fault or a safeguard. No gain was measured. No journal entry is about it.
     @Option(names = "--coverage", description = "Lists how many seeds reached each fault and rare path.")
     private boolean coverage;
 
     @Option(names = "--seed", paramLabel = "S", description = "Runs this seed alone.")
     private @Nullable Long seed;
 
+    // Shows why a seed fails. Off by default, since it prints a great deal. Turn it on for one failing seed. No gain
+    // was measured. No journal entry is about it.
     @Option(names = "--trace", description = "With --seed: prints what every node logs, in simulated time.")
     private boolean trace;
 
+    // Counts what grows with the fleet, with no machines. Off by default, since it takes the place of the search for
+    // faults. Turn it on after a change to the controller or the planner. No gain was measured. See journal/scale.md.
     @Option(
             names = "--fleet",
             paramLabel = "PEAK",
