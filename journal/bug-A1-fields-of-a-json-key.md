@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A job counted by a `Route(from, to)` in JSON. A new version declared the two fields in the other order, and one route's counts were 1, 2, 3, 1.
 
 ## Cause

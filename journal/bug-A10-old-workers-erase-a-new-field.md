@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A new version added `cents` to a record. The first new worker committed 300 for a key and was killed. Its range went to an old worker, which wrote the record again without
 the field, and after the upgrade the key had 100. The job was healthy. This was also reported as C4, which added that JSON should behave alike.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A function emitted from a processing-time timer into a window. With four partitions the timer fired before each had had a record, and the window's range blocked on the time -9223372036854775807.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 Devices `a`, `b` and `a` reported 1, 2 and 3 for one site, in one partition. Sent one by one, the topic had `1 2 3`. Sent together it had `3 2`, so its readers were left with 2.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 Ten windows held one click, and the code after them threw for the first. After `skip-record --timer`, none of the other nine came, and the job was healthy.
 
 ## Cause

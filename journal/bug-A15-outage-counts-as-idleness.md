@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A broker was away for longer than the idle timeout. The worker was back before the sender, so the watermark leapt to the present, and 20 of 21 events that the sender had held back were late.
 It was also reported as K8.
 

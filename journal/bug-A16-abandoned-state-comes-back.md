@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A job dropped `inTimeOrder()` and abandoned its states. Nine seconds after an order, its function reported "no order for 30 days".
 In another job a state gained a time to live, and a later upgrade took that away. A key that had gone from `gold` to `cancelled` meanwhile read `gold` again.
 

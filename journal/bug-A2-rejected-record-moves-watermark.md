@@ -3,6 +3,7 @@
 **Open.** Rank 1, wrong answer. A record that the job's function rejects only after it has looked at state, timers or a service still moves the watermark, so one such record of today makes the rest of a backfill late. Check times before you use the context, or in the function that you give to `EventTime.of`.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 One record had its time in microseconds. It had no key, or the job's own check threw, so it went to the dead letters. The open window closed at once with a count of 1
 in place of 5, and every later record of the partition was late. The job was healthy.
 

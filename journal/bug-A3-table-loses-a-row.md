@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A table's time was its `updatedAt` field. A row was deleted and inserted again, both changes reached Kafka 300 ms later, and every later order shipped "to nowhere". An update that came 10 s after
 its `updatedAt` went to the late topic, and orders shipped to the old address for good. A plain `join` did that too if a window followed it.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A job re-keyed 100,000 results of one window to one key, and counted them behind `inTimeOrder()`. The range blocked with "one event wrote and emitted more than 8388608 bytes". The only remedy was to skip
 the timer, which lost them all. Both joins in event time failed in the same way, and an interval join also on one record with many partners.
 

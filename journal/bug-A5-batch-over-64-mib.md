@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A value of 70 MiB of zeros takes 2,332 bytes with zstd, and a broker accepts it. Its partition stopped for good. `skip-record` had no effect and `reset-input` was refused.
 That was also reported as L6 and K50.
 

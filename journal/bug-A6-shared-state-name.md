@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A flow had `aggregate("count", ...)`, and beside it a function with a state called "count". Three clicks gave 1, 3, 5 from one and 2, 4, 6 from the other.
 
 ## Cause

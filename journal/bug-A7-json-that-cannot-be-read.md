@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A search term that ended in half an emoji became the key of a map in state. That key's next event blocked its range, and `upgrade` was refused because its trial could not decode the cell either.
 A sum of over 1,000 digits and a map's key of 60,000 characters did the same.
 

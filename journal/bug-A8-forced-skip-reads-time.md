@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 A record filled the heap when it was decoded, and both workers died. `skip-record --force` said "Done.", but the restarted workers died on the same record.
 
 ## Cause

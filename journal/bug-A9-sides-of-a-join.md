@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
 `orders.intervalJoin("paid", payments, ...)` became `payments.intervalJoin("paid", orders, ...)`. A real pair was never made, and somebody who had paid nothing was joined with his own earlier order.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who checked the promises on real processes under faults.
 One of three `tidewater broker`s was out of sync. The other two crashed, and one of them came back with an empty disk. In some runs every partition
 then stayed without a leader. After one more restart the emptied broker led them all, and the intact one truncated its logs to offset 0.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who checked the promises on real processes under faults.
 One of three `tidewater broker`s was paused or down while the others went on. Those two crashed, and one came back with an old copy of its disk. It formed a quorum with the one
 that was behind, and the intact broker then cut its logs back. This was also reported as K1.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who checked the promises on real processes under faults.
 A worker was cut from one broker for 45 s, on brokers that forgot a producer after 20 s, which stood for the usual day. The job failed over and published the worker's
 last batches. When the cut healed, the kernel delivered the old copies. 129 results came twice, and a second stage counted records twice in its committed state. The job was healthy throughout.
 K23 is an earlier report of the same bug.

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 Four workers had about 150 MB each. One was drained into a worker whose code declared one more state, and that worker was killed. Two workers with the
 new code joined as spares, and 200 s later a quarter of the keys still had no owner.
 

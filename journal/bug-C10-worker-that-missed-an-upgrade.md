@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 A job ran on code that read two formats of its internal records. A spare that wrote the new format joined, and then one that read only the old. A rescale put both to work, and about a tenth of the events went to the dead letters.
 
 ## Cause

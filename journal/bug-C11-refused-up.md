@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 `up --from-savepoint` on an existing cluster was rightly refused. From then on a plain `up` failed with the same words. N7 is the same bug.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 On real processes, with 1.5 s on the controller and 10 s on the workers, healthy workers were fenced 6 to 10 times in 20 s. Between two fences the job was called healthy. No answer was wrong.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 In the simulator, the controllers' clocks were 23.5 hours ahead for ten seconds. They were put right, the leader was replaced, and an operator gave a `rescale`. The schedule's next entry was ignored.
 
 ## Cause

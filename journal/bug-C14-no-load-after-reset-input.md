@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 A unit test of the counter shows it. The effect on the job was only read: after 20 calm minutes `LoadPolicy` would shrink it to its least size, and grow it only by its backlog.
 
 ## Cause

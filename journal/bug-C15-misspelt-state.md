@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 A line with the state `nn` for `n`, and its value as bytes, was imported. The job started with `n` empty.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 A controller was restarted with code that a worker would have been refused for, and a savepoint was taken. With one stage fewer, the savepoint was complete and had none of the counts.
 With one stage more, every controller crashed again and again. With another input topic, no job could start from the savepoint.
 

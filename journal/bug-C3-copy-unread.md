@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer and lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 An input grew from one partition to four. One record in the old partition had a clock that was a minute ahead, and after the copy 13 of 20 other keys had their events out of order.
 Copies that were older than the new topic's retention were deleted, and the new job started after them. A new topic with `LogAppendTime` restamped every record.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 The senders were stopped, the job had caught up, and its nodes were killed as soon as `savepoint take` returned. Each of 100 keys had a timer that sends one bill.
 After the restore, 8 to 14 bills had been sent twice. With senders running, everything after the cut came twice, and nothing warned of it. That second report is K15.
 

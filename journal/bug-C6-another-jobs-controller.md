@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 Job alpha's standby was stopped, and job beta's controller was started at its address. Beta's controller evicted alpha's workers ten times in 20 s. Alpha's worker answered a read
 with beta's value, and a rescale that was sent to it shrank beta. A copied configuration did the same, which was reported as N5.
 

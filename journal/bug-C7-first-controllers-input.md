@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 A controller was started once with `in=test-in`. Then every node was started with `in=in`. The job read `test-in`, published one of its records to the real output, and was healthy.
 If the first code had no timers and the second had, each worker crashed.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 The store was put back from a backup that was older than the job. The job's savepoint was then shown as unused, and deleting it destroyed the job's state.
 
 ## Cause

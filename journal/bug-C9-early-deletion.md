@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage and lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the control plane, savepoints and operators' procedures.
 The controller had rewritten all state for the new partitions, and the savepoint was rightly shown as unused and deleted. A controller that started before the first `rescale` then exited, every time.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [B1](bug-B1-emptied-last-leader.md).
 A partition's last leader was killed, that partition's directory was deleted, and the broker was started again. All ten acknowledged records were gone from all three replicas.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [B2](bug-B2-old-broker-disk.md).
 Two of five voters were down while the others created a topic. Two of those three came back with old disks, and formed a quorum with the two that were behind. The topic was gone, also once the whole voter was back.
 
 ## Cause

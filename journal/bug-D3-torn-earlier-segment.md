@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [B1](bug-B1-emptied-last-leader.md).
 It was found by reading. A power cut can tear a segment that was closed but not yet flushed, and leave the next one whole. Kafka's recovery then deletes everything from the tear on.
 A last leader in that state would have seen no need to copy, and the others would have cut their logs back to its own. That loss was not run on real brokers.
 

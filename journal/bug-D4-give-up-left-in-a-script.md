@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [B2](bug-B2-old-broker-disk.md).
 Broker 1 was once started with `--give-up 3`, and broker 3 later came back. In the outage of [B2](bug-B2-old-broker-disk.md), broker 1 had the option again and did not wait.
 Broker 2, which lacked 100 acknowledged records, then led every partition.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by a run of `tidewater chaos`.
 In `chaos --job shop`, seed 867962, the job fell behind on crowded cores, and its savepoints found no cut. For 11 minutes no run was deleted and no journal trimmed.
 The store grew to 375 MB in 26,000 files, for 0.6 MB of state, which fails P7. It may also explain the earlier failure of P7 in [K63](bug-K63-unexplained-failed-runs.md).
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, security hole.
 
 ## How it showed
+Found during the fix of N10; whether by its developer or by a reviewer is not recorded.
 It was noted with the fix of [N10](bug-N10-other-users-of-the-machine.md). A cluster is accepted in a directory that anybody may write to and that has no sticky bit. The swap itself has not been staged.
 
 ## Cause

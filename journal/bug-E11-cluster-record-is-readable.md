@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, security hole.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [N10](bug-N10-other-users-of-the-machine.md).
 In an attack on [N10](bug-N10-other-users-of-the-machine.md), the user `nobody` read that file after `up --secrets`.
 
 ## Cause

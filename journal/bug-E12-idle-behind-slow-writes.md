@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by the check of the promises.
 In the trial `clocks` of [the check of the promises](promise-checks.md), seed 9602 on `8f8842b8`, one broker's clock was stepped back by 40 s. For 4.6 s after that, a write to some partitions took 1.5 s.
 Six orders that had been sent in time, to two partitions that had each taken a record 4.6 s before, went to `late-orders`. That breaks PR15. It is what the fix of [E3](bug-E3-idle-while-followers-stall.md) left.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by the check of the promises.
 A worker with new code took 140 s and 16 attempts to join a healthy job of seven stages, with `snapshot-age=6s` on crowded cores. In the simulator, one that reads slowly did not join until the job was idle.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a run of `tidewater chaos`.
 `tidewater chaos --job shop --operations`, [seed 9404](promise-checks.md#runs-of-tidewater-chaos), failed P15 in the drill with a slow follower. Each write took about 4.8 s, and a commit that waits behind another write takes twice that.
 The brokers' segments show that one worker wrote just one batch, of four records, with a stamp between the 27th and the 88th second of the drill, over all its partitions. Its next batches held up to 3,587 records each.
 Its log names a stall that lasted about 70 s. The later stages waited for it, and five of their outputs had no result for 45 s or more.

@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Found by whoever looked into the runs of the check of the promises; the record gives no other role.
 The trial `clocks` put a broker's clock ten minutes back, and that broker refused no event. In both runs that were then looked at, broker 1 was the leader and the preferred leader of the partitions: in the second, of all 113.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by the check of the promises.
 In the trial `clocks` of [the check of the promises](promise-checks.md), seed 9220 on `9d58f61`, one broker's clock was stepped back by 40 s. No write was acknowledged for 8 s, and 79 events that had been sent in that time went to the late topics.
 
 ## Cause

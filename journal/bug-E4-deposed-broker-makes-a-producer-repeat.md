@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by the check of the promises.
 The trap `old-voter` of [the check of the promises](promise-checks.md), seed 9304 on `504c9d45`, failed PR2. The input held 14 events twice, in three partitions, from a stock producer with idempotence and `acks=all`. Nothing was lost, and the job did just what the log said.
 In an earlier run of `kept-voter`, a stock consumer had read 24,124 outputs again as a paused broker woke.
 

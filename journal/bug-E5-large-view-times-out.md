@@ -3,6 +3,7 @@
 **Open.** Rank 3, broken promise. A view that is too large gets 503, and not its 400, until its owner has loaded all of it once, so on busy workers that keep moving or failing it may never be refused. Keep views small, and read large state by name.
 
 ## How it showed
+Found by the check of the promises.
 The trial `large-reads` of [the check of the promises](promise-checks.md) asks for a view of 40 MB. With seeds 9302 and 9312 on `504c9d45`, all seven such reads got 503, and those whose text was kept said "did not answer in time" or "too many reads are waiting".
 No node crashed and no answer was wrong. The cache was 4 MiB and the cores were crowded; in the second run even views of 6 MB timed out.
 

@@ -3,7 +3,7 @@
 **Open.** Rank 3, wrong answer. If Kafka loses a journal's last commit just as its worker is killed or seems so (or, before Kafka 4.1, is paused), and a result of that commit is still held up when the failover asks, that result is published twice, which `status` then says unless a very wide job also changes its leader. Keep the journal on three replicas with unclean elections off, so that Kafka loses no acknowledged write.
 
 ## How it showed
-It was noted in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.
+It was noted by a reviewer, in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.
 
 ## Cause
 `TailCheck` asks each output once how far the fenced term's producer got. The batch had not arrived then. It has the next sequence of that producer and a stamp that is young enough, so the broker takes it.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was noted in an attack on [K27](bug-K27-lost-output-tail.md), and then staged in the simulator. The journal was lost and replaced, and then the output lost its last result. It had the counts 1 and 3, and `status` named no problem.
+It was noted by a reviewer, in an attack on [K27](bug-K27-lost-output-tail.md), and then staged in the simulator. The journal was lost and replaced, and then the output lost its last result. It had the counts 1 and 3, and `status` named no problem.
 
 ## Cause
 A term's receipts reach the control log only through `TailCheck.handOver`, from its journal. `replace-journal` ends terms without that.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was noted in an attack on [K5](bug-K5-damage-in-the-store-goes-unseen.md), and then staged with `RunCopy` alone. A disk had a sound copy of half a run, and the store's copy of that half was damaged. After the next term had fetched the whole run, the disk's half was damaged too.
+It was noted by a reviewer, in an attack on [K5](bug-K5-damage-in-the-store-goes-unseen.md), and then staged with `RunCopy` alone. A disk had a sound copy of half a run, and the store's copy of that half was damaged. After the next term had fetched the whole run, the disk's half was damaged too.
 
 ## Cause
 `RunCopy.tryLeftover` keeps an old file only if it has the whole layer intact. Otherwise it fetches every piece, and writes each without checking its blocks.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
-It was noted in an attack on [K20](bug-K20-deleted-state-keeps-its-space.md), and then staged with `Merges` alone. Two days after a deletion no merge had begun. Without a working set beneath the deletion, one had.
+It was noted by a reviewer, in an attack on [K20](bug-K20-deleted-state-keeps-its-space.md), and then staged with `Merges` alone. Two days after a deletion no merge had begun. Without a working set beneath the deletion, one had.
 
 ## Cause
 No merge may cross a working set, which could bring the deleted entry back. `WorkingSetSaver.isStale` moves it up only after enough writes or loads, and never for its age.

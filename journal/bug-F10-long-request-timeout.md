@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 With `request.timeout.ms=30000` in `--kafka-config`, which is Kafka's default and what the documents advise for slow brokers, every node exited at its start.
 
 ## Cause

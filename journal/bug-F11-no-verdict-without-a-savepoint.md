@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 Seeds 7310001 and 7310003 ended with `IndexOutOfBoundsException`, and only `--check DIR` gave their verdicts.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 `chaos --job shop --operations --duration 4m --seed 8420001` once ended with "the checker could not make Kafka see to it that the outputs expire". Its record was cut short, so its answers could not be judged.
 
 ## Cause

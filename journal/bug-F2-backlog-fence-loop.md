@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 A worker came back to 1.3 million readings on 160 partitions, one to a zstd batch. It was fenced as stuck every ten seconds, and committed nothing.
 
 ## Cause

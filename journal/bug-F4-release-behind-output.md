@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, broken promise.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 The broker of the dead-letter topic was stopped, and each worker had a bad record to publish. A rescale then had both workers fenced. Their failovers waited for the same broker,
 so all six ranges stopped, the four that were not moving too.
 

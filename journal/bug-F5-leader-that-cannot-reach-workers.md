@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 On real processes, the leader's packets to the workers' ports were dropped, and one of four workers was restarted. After 14 s every partition was silent, and `status` said
 "4 workers are wanted and 0 are at work", though all four were running. The standby never took over. The job recovered when the cut was mended, and no answer was wrong.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 On real processes, large packets from a worker to the broker of one output partition were dropped. That partition gave no results, and the job was first called unhealthy after 43 s. The project's own limit is 30 s.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, broken promise.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 On real processes, one of three workers was cut from Kafka for 146 s. It was fenced 23 times, and each time it was given other ranges, so every partition stalled now and then.
 In another run, the older of two spares was cut from the store. It got all the ranges of a worker that died, and they gave no result until it was drained. No answer was wrong.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested gray failures, backlogs and long fault runs.
 On real processes, `rejects-0` was offline, nothing was ever written to it, and the job was healthy. Two ranges were moved to a worker that had restarted, and gave no result for the rest of the run.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+First suspected by an outside tester of `6bfbb9f`, who left it as an unproved lead.
 It was found by reading. A leader is frozen after the control log has confirmed a trim, and the journal is replaced and grows past the old offsets meanwhile. On waking, the leader deletes records that the job needs.
 
 ## Cause

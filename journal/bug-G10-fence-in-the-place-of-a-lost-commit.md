@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by the developer who was fixing E6.
 It was found by reading, while fixing [E6](bug-E6-lost-commits-results-arrive-late.md), and then staged in the simulator. A worker was paused and cut off from the controllers, and its journal lost its last commit.
 A spare took its range. When the worker woke, it went on committing beside that spare, and both published the same dead letter.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 4, outage.
 
 ## How it showed
+Who found it is not recorded.
 It was found by reading. In the simulator, 12 workers were restarted around an election in their journals while their output of 1,000 partitions was offline, and the leader made 10,082 searches a second for as long as that lasted.
 That grows with workers times partitions, until the limit of 1,024 searches at once is reached. The load falls on the brokers that are left, and searches of healthy partitions queue behind it.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-It was found in an attack on [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md), in the simulator. A worker was paused just after it had handed a commit to the Kafka client. Its journal lost the commit before that, and the fence took its offset.
+It was found by a reviewer, in an attack on [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md), in the simulator. A worker was paused just after it had handed a commit to the Kafka client. Its journal lost the commit before that, and the fence took its offset.
 The held commit landed next, and counted. The worker went on beside its successor, and both published the same dead letter.
 
 ## Cause

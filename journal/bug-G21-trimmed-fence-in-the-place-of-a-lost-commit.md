@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, wrong answer.
 
 ## How it showed
-It was found in an attack on [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md), in the simulator. The paused worker's journal was given to a new term, and trimmed up to the very offset that the worker expected next. The worker woke, committed among the new term's records, and published a dead letter a second time.
+It was found by a reviewer, in an attack on [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md), in the simulator. The paused worker's journal was given to a new term, and trimmed up to the very offset that the worker expected next. The worker woke, committed among the new term's records, and published a dead letter a second time.
 
 ## Cause
 A trimmed place shows nothing, so the worker read only the gap before its commit, and took nothing there but its own fence as a reason to stop. The controller trims that far when the new term's recovery point lies there.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, wrong answer.
 
 ## How it showed
-It was found in an attack on [E6](bug-E6-lost-commits-results-arrive-late.md). A lone 3.9 broker was killed and started again four times, and the journal stayed at leader epoch 0. In the simulator, a journal then lost a commit with no new epoch.
+It was found by a reviewer, in an attack on [E6](bug-E6-lost-commits-results-arrive-late.md). A lone 3.9 broker was killed and started again four times, and the journal stayed at leader epoch 0. In the simulator, a journal then lost a commit with no new epoch.
 With the output offline, the failover did not wait for it, and a result was published twice. With the result held up instead, it was doubled in a job that called itself healthy.
 
 ## Cause

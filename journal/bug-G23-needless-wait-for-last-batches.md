@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-Both were found in an attack on [E6](bug-E6-lost-commits-results-arrive-late.md), in the simulator. A worker was killed while its journal had no leader, and its address went silent a second later, as a container's does. The failover waited until its stamps were too old, which is five minutes on real Kafka.
+Both were found by a reviewer, in an attack on [E6](bug-E6-lost-commits-results-arrive-late.md), in the simulator. A worker was killed while its journal had no leader, and its address went silent a second later, as a container's does. The failover waited until its stamps were too old, which is five minutes on real Kafka.
 And each new leader began that wait again, so it never ended while leaders changed more often than that.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, broken promise.
 
 ## How it showed
-It was found in an attack on [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md), in the simulator. The leader was paused, and the control log lost its last four records, which were only signs of life. A standby's probes and claim took their offsets.
+It was found by a reviewer, in an attack on [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md), in the simulator. The leader was paused, and the control log lost its last four records, which were only signs of life. A standby's probes and claim took their offsets.
 When the old leader woke, its records went on counting in its own eyes, so two controllers led, and each could fence workers and delete files.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K12](bug-K12-lost-journal-tail.md).
 In the simulator, 12 workers restarted while their output of 1,000 partitions was offline, and the control log got a record of 509,370 bytes. That grows with workers times partitions, so about 400 workers would pass the limit of 16 MiB.
 No leader could then restate its log. The output need not be offline: on real processes one worker's 1,000 searches took 1.4 s, and a failover waits only 3 s for its own.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K12](bug-K12-lost-journal-tail.md).
 In the simulator, the journal lost a commit in a power cut, and the output came back 150 s later. It got the count 3 twice, and `status` said so only afterwards.
 
 ## Cause

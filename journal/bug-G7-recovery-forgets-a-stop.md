@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K6](bug-K6-purged-control-log.md).
 In the simulator, a job was stopped at a savepoint, and its nodes were switched off as soon as that was complete. Its control topic was then deleted, and it was started with `--recover-job`.
 It went on processing, and published 60 results that a job from the savepoint publishes too.
 

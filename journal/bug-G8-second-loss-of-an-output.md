@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K27](bug-K27-lost-output-tail.md).
 In the simulator, an idle output lost its last result, an operator accepted that, and it then lost the one before. The job was healthy.
 
 ## Cause

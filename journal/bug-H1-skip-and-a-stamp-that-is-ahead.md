@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fixes of [K24](bug-K24-skipped-record-comes-late.md) and [K29](bug-K29-a-brokers-wrong-clock.md).
 In the simulator, the journal's broker was just under five minutes ahead, and a worker's batch was held in its socket. An operator skipped the record, and six minutes later a successor published. The old record then came last.
 
 In a second run the broker was ten minutes ahead, and the worker's machine was suspended while it sent a batch with its own time. The worker took the refusal for proof that its own clock was wrong, and used the broker's from then on.

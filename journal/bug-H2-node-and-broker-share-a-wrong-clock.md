@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K24](bug-K24-skipped-record-comes-late.md).
 In the simulator, a worker and the journal's broker were twenty minutes ahead, as if they shared a machine. The worker's batch was held in its socket, and an operator skipped it. It came after its successor's record.
 If the two were a day ahead and the batch was held for a day, it was written twice.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [H2](bug-H2-node-and-broker-share-a-wrong-clock.md).
 A job dropped orders that it had seen in the last hour. On real processes, its worker and the broker of its journal were set two hours ahead together, as if they shared a machine. All 300 orders then went through a second time.
 In the simulator, timers also fired early, a clock that was behind wrote state that expired too soon, and an idle watermark ran ahead and made a sound event late.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, wrong answer.
 
 ## How it showed
-It was found in an attack on [L5](bug-L5-outage-of-an-emptied-output.md), in the simulator. A request was held up on its way to a leader, which was replaced. The worker searched, and sent the batch to the new leader, with no answer either.
+It was found by a reviewer, in an attack on [L5](bug-L5-outage-of-an-emptied-output.md), in the simulator. A request was held up on its way to a leader, which was replaced. The worker searched, and sent the batch to the new leader, with no answer either.
 The first leader came back in an unclean election with a shorter log, and took the held request below the floor. Retention deleted the record and the broker forgot its producer. The worker then published it again.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank 3, broken promise. In a job with timers, a time to live or event time that has shrunk, a journal partition that is no longer used can grow by one small record for each worker and hour. It is trimmed when the job next has that many workers. If the control log is lost just after such records were trimmed elsewhere, and before the store's copy knows of that, `--recover-job` refuses; keep a savepoint.
 
 ## How it showed
+Found by the short chaos run among the tests.
 `ChaosIT` failed P7 with the shop job, on `5a70842a`. A partition that no term had ever used kept 12 records.
 
 ## Cause

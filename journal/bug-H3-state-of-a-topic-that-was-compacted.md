@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fixes of [K26](bug-K26-compacted-output-and-short-expiry.md) and [L3](bug-L3-producer-state-older-than-a-day.md).
 On a real broker, a search believed producer state that was past the expiry as soon as the topic's `cleanup.policy` was changed from `compact` to `delete`. Such state can name a batch that was not the last, and the last is then sent again ([K26](bug-K26-compacted-output-and-short-expiry.md)).
 
 ## Cause

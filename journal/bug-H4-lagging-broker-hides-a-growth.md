@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K21](bug-K21-grown-output.md).
 In the simulator, an output gained partitions and one broker in three went on giving the old number. The job waited for an operator, but went back to work whenever the controller asked that broker.
 Keys then went to their old partitions, just while the operator was letting consumers catch up.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, broken promise.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [L11](bug-L11-crash-and-retention.md).
 The reproduction of [L11](bug-L11-crash-and-retention.md) was run on real processes with SIGTERM for the workers. It stops the controller as soon as they have exited.
 Two days later both failovers blocked, and `--resend` gave 403,292 results for 400,000 events. In a second run the controller had finished both terms 0.3 s before the workers exited.
 

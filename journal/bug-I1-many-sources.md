@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by the simulator.
 `FleetSimulationTest` allows a worker 12 peers. About one seed in 30 gave 15, on `6bfbb9f` too, so any change that shifted the simulator's dice could fail the build.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank 3, lost data. On Kafka 3.9, if an output's only copy loses its tail in the first seconds after a job has moved here from an earlier build, `status` may not report the results that are gone. Use Kafka 4.4, or give outputs three replicas.
 
 ## How it showed
+Found during the fix of K51; whether by its developer or by a reviewer is not recorded.
 It was found by reading, with the fix of [K51](bug-K51-kafka-3-9-and-lost-disks.md), and a real 3.9 broker confirms it.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [K3](bug-K3-clock-jump-expires-state.md), in the simulator. The time of the journal's broker went two seconds wrong, and the job went on. Then its worker was restarted, and gave no result until the clock was set.
+It was found by a reviewer, in an attack on [K3](bug-K3-clock-jump-expires-state.md), in the simulator. The time of the journal's broker went two seconds wrong, and the job went on. Then its worker was restarted, and gave no result until the clock was set.
 
 ## Cause
 A term that has never seen the two clocks agree could not tell which is wrong, and asked nobody else.

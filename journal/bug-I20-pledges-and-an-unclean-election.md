@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, wrong answer.
 
 ## How it showed
-It was found by reading the fix of [I4](bug-I4-slow-disks-close-brokers.md). A leader that is cut off from the quorum goes on answering while the others pledge. If an unclean election chose a broker that it did not ask,
+It was found by a reviewer who read the fix of [I4](bug-I4-slow-disks-close-brokers.md). A leader that is cut off from the quorum goes on answering while the others pledge. If an unclean election chose a broker that it did not ask,
 that would bring back the repeats of [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md). It was not run on real brokers.
 
 ## Cause

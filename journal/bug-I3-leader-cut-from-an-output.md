@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [G6](bug-G6-offline-output-and-a-lost-journal-tail.md), in the simulator. The job gave no result in five minutes of the cut. Once the leader was killed, the standby finished the failover, and the counts were right.
+It was found by a reviewer, in an attack on [G6](bug-G6-offline-output-and-a-lost-journal-tail.md), in the simulator. The job gave no result in five minutes of the cut. Once the leader was killed, the standby finished the failover, and the counts were right.
 
 ## Cause
 After such an election the failover must hear from every output, and only the leader asks. It keeps the lead, since it reaches the control log and the workers.

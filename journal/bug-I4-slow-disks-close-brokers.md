@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
-It was found in an attack on [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md), on three real brokers with a library that delays each `fsync`. A producer had 8 s to write to each of six partitions. Each cell is one run, and counts the writes that succeeded.
+It was found by a reviewer, in an attack on [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md), on three real brokers with a library that delays each `fsync`. A producer had 8 s to write to each of six partitions. Each cell is one run, and counts the writes that succeeded.
 
 | delay | as shipped | with a session of 9 s | with Kafka's own principal builder |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found by reading the fix of [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md), and is shown on the `Lease` alone. No real broker has been seen to do it: the tail must be there as an earlier record is applied, and then never be committed.
+It was found by a reviewer who read the fix of [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md), and is shown on the `Lease` alone. No real broker has been seen to do it: the tail must be there as an earlier record is applied, and then never be committed.
 
 ## Cause
 A round lasts until a record beyond the noted end of the log is applied. If the log is cut back, the idle quorum's empty records must first fill the gap.

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by the simulator.
 The simulator's seeds 218, 1770 and 1987 failed P5 in a full run of the tests, since the job never came to rest with only the files that it uses. No answer was wrong.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by one of the project's own tests.
 `KafkaSecurityIT.aDistantBrokerTakesTheFirstAppend` failed once in a full run of the tests, with "Kafka has no leader". The partition had one. A node would have tried again, so it cost only time.
 
 ## Cause

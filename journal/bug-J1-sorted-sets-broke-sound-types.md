@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [A17](bug-A17-five-silent-mistakes.md).
 This came with the fix of [A17](bug-A17-five-silent-mistakes.md), and was in no release. A field that was declared as a `Set` and held an `EnumSet` could not be written. Sets that were nested 22 deep took 28 s to write.
 A set with `@JsonDeserialize(as = LinkedHashSet.class)` came back from state in another order.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [A17](bug-A17-five-silent-mistakes.md).
 This came with the fix of [A17](bug-A17-five-silent-mistakes.md), and was in no release. Every call failed if a record's `hashCode` threw, ran into a cycle, or hashed a fresh copy of an array, although no branch changed anything.
 
 ## Cause

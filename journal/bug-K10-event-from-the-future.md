@@ -3,6 +3,7 @@
 **Open.** Rank 1, wrong answer. A new job's input refuses records that are stamped in the future, but one that a topic took before it had that limit, or in a job that began without it, is believed if it is first read in a backlog, and the events that were sent in between are then late. Set `message.timestamp.after.max.ms=120000` or `message.timestamp.type=LogAppendTime` on every input with event time.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 After one event of the year 2100, all 220 events of 20 other keys went to the late topic, no window came, and the job was healthy.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 With Kafka's own default of `default.replication.factor=1`, and one of three brokers down at the first start, all the job's topics got two replicas and `min.insync.replicas=1`.
 One lost disk could then lose acknowledged commits, and the job called itself healthy.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, the journal's segment lost its last commits while all was down. After the restart, 200 of 600 results had come twice, and the job was healthy.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, the count that should have been 11 was 1. With the same cluster id the start was refused. The old files stay in the store.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, the input was made compacted while the worker was down for half a minute. Of 420 events, 180 never had a result, and later counts were wrong. There was no warning.
 
 ## Cause

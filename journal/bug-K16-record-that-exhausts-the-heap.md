@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 Two workers and a spare were dead within 20 s, and `status` said to start more. The heap need not be full: `"ab".repeat(Integer.MAX_VALUE)` throws the same error, and ended four workers in 5 s.
 
 ## Cause

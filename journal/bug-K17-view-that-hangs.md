@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 Three reads of one key ended a worker and both spares.
 
 ## Cause

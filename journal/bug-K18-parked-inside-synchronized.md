@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 Two events among 40,000 called a service inside `computeIfAbsent`. The worker hung until it exited, and a sound record was then blocked.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, one worker had all four ranges after 90 s and the other none, and `status` said "healthy: 2 workers". No answer was wrong.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 A job was stopped and its store was copied to a new place. The controller was started on the new place and a worker on the old. The worker was admitted and saved its snapshots to the old place,
 and nothing named it. Once the old place and the worker's disk were gone, its range was blocked for good.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by an outside tester of release 0.1, who tested state and moves, and reported again by an outside tester of `6bfbb9f`.
 On real processes, 98 MB were written and all deleted. After 152 snapshots and 48 merges, the store and the disk each had 99 MB.
 
 ## Cause

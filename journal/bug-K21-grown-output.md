@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 With four partitions in place of two, 7 of 20 keys were not in their default partition, and the job was healthy.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by an outside tester of release 0.1, who tried it as a new user, and reported again by an outside tester of `6bfbb9f`.
 Each was seen on real processes.
 
 1. A refused upgrade says that nothing was changed, but has created the new code's topics.

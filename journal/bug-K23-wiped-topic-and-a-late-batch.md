@@ -3,6 +3,7 @@
 **Open.** Rank 2, wrong answer. If an output is emptied and then reassigned or has its broker restarted, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again, and `status` then names its offsets. Do not empty or re-create an output until the output's `message.timestamp.before.max.ms` has passed since then.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 In the simulator, a worker's batch was held in its socket and the finisher published it. Five seconds later the topic was re-created, or purged and reassigned. When the cut healed, the record came again.
 The rest of this report, a copy that arrives after the producer has expired, is fixed as [B3](bug-B3-held-back-batch.md).
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and then staged in the simulator. A worker's batch was held in its socket. The finisher was in doubt and was told to skip, and 30 s later a successor published. When the cut healed, the old record came last.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and then staged on two real brokers that forget a producer after a minute. The first forgot the producer, and compaction took its last batch. The partition then moved to the second,
 which remembered the producer by the batch before. A search believed that, so a finisher would have sent the last batch again.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, the broker came back without the last 200 results while the worker was idle. The job was healthy, also after that worker had restarted, and the output had 400 of 600 results.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. A test on real brokers confirms the cause: with the only broker of an input frozen, the other two are taken as proof that it has not grown. The wrong result itself has not been seen, since it also needs those two to lag behind.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and had two halves. One broker that was ahead moved idle watermarks, and made events late. [A15](bug-A15-outage-counts-as-idleness.md) fixed that.
 The other half is that a wrong clock defeats the broker's memory of producers.
 

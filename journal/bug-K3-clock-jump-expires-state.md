@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 A job dropped orders that it had seen in the last hour. Its worker's clock was two hours ahead for five seconds, and all 200 orders then went through a second time.
 A clock that was behind did the same to what was written meanwhile.
 

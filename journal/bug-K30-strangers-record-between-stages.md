@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, `kcat` wrote one record of the topic between two stages a second time. Its result came twice, and all later counts were wrong.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and the simulator confirmed the first half: ten minutes after a savepoint had lost a run, its manifest or all its objects, its job had no problem.
 The second half is that on a store whose listings lag, a savepoint could be deleted just as a job started from it.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, the job had been idle for 15 s, with snapshots every 2 s. `replace-journal` was refused all the same: "the latest state of w1 is only in that worker".
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. A stage that was blocked or stopped for a week lost records that the stage before it had committed, and could go on only by giving them up.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank 3, outage. If every worker with the new code dies during an upgrade that adds a state, a field or a format, its ranges wait until another starts, and a new format can be undone only from a savepoint. Have something restart dead workers, and take a savepoint before an upgrade by hand.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 One worker is upgraded to code with one more state, and is lost. Two minutes later its ranges still have no owner, although the old workers are well.
 
 ## Cause

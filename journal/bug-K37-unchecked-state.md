@@ -3,6 +3,7 @@
 **Open.** Rank 2, wrong answer. An upgrade is accepted although stored bytes get another meaning from something outside a hand-written codec's code and constants, such as a setting that it reads while it runs. Give each layout of your own codecs a new format name, and declare all state.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 A field of an undeclared record is renamed. The new worker is admitted, and every key's value starts from zero.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and then staged. A worker committed the skip of a timer, and died before its next heartbeat. The job later set a timer with the same key, time and tag, and that one was dropped too.
 Each such skip also kept one of the 256 places for standing remedies.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 In a trial of 0.1, all 50,000 transactions of a backlog got no customer.
 
 ## Cause

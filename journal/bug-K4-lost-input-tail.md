@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 An unclean election cut an input back from 400 records to 200, and it then took 400 new ones. A worker that started after that gave results for only 200 of the 400, and the job was healthy.
 So did a new job from a savepoint of before the loss, and a new owner after a failover, if the old owner had seen the loss while no controller ran.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. An entry of a map or a list is deleted up to a lifetime after it has expired. The job no longer saw it, but its view and a read by name did.
 
 ## Cause

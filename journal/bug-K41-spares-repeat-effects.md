@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. A function that wrote a file or made a request without a `Service` did so again each minute on every spare, with old records and empty state.
 
 ## Cause

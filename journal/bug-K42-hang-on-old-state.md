@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and a test showed it. While an `open` waited, its `close` ran ahead, found nothing open and hung. After the restart the `close` was blocked, although it would have succeeded in its turn.
 
 ## Cause

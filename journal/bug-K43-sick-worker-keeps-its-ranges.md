@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and the simulator confirms the case of a full disk. After a quarter of an hour the worker was still active beside four spares, and `status` said
 "cannot take a snapshot: ... no space left on device". That load was too small to reach the limit at which a worker stops.
 A worker with no way to Kafka is [F8](bug-F8-work-for-a-worker-that-is-cut-off.md). The same report names a worker that is always busy, which has not been tried.

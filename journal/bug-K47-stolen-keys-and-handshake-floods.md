@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, security hole.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 Both were found by reading. A test now confirms the first: a node hears a message over an old connection after it has stopped trusting that peer's authority.
 The second is unproved. Four kinds of flood on the peer port with TLS got no worker fenced.
 

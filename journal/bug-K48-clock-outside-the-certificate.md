@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and a test confirms it: the node ends with "the certificate must be in date". Only the start is affected. A node that is running keeps the secrets that it has, and warns.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and the simulator confirmed it: ten minutes after the next controller had started the job, the first one's run was still in the store.
 
 ## Cause

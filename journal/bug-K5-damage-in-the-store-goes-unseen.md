@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes, four bytes of a run were changed in the store. The job stayed healthy. Its worker was restarted with a disk that had a good copy, and the range was then blocked for good: "damaged and no good copy is left". No wrong answer was given.
 A damaged savepoint was listed as complete.
 

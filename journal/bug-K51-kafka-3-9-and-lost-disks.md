@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading, and a test on a real 3.9 broker confirms the lost tail: a reader that had read up to offset 5 is served the new records from 5 on, although the log was cut back to 2. `EmptiedVoterIT` skips itself on 3.9 because of the other half.
 
 ## Cause

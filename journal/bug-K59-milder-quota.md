@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. After a run gave up under a pause of 189 s, `fbb86ef` raised the quota from 20 kB a second to 70 for the metering job and 200 for the shop, at the default rate.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 On real processes the workers went on, with every result right. The new controller refused the log for ever, and the first worker that restarted never got its range back.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 The operations `deposed-broker`, `quota` and `compacted-output` of `tidewater chaos` [all passed on 0.1](operations-in-chaos.md#does-01-fail), which is known to go wrong under each.
 
 ## Cause

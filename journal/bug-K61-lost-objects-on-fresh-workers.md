@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading `Drills.lostObjects`. No real process was ever asked to mend the store from a disk that it had been using.
 
 ## Cause

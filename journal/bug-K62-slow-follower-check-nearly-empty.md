@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. One metering run passed with few results due, so [the case that it was meant to check](shop-failures.md#small-batches-behind-a-slow-follower) had to be set up by hand.
 
 ## Cause

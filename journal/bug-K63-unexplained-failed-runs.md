@@ -3,6 +3,8 @@
 **Open.** Rank check, weak check. Seven runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
+
 - At `40240f7`, [the store's files had not levelled off](shop-failures.md) (P7) in seed 6.
 - At `c7c3d43`, [378 results were late](shop-failures.md) in seed 5.
 - [Seed 784039](warm-up-on-real-input.md) caught up too late.

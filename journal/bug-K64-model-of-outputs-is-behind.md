@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. `outputs.pml` last changed in `805ef1d`. `OutputQueue.proceedOnLatestCommit` came in `d8283fe`, and `bb195ff` then fixed a doubled batch in it.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 At `6bfbb9f`, `./tidewater simulate --seed 10611728` ends with "P5: waiting for the job to catch up: a range is not at rest", with a lag of 565. An earlier build needed 58.8 s of the 60. A later one missed it with a lag of 30, while its range waited for memory and kept committing. No answer was wrong.
 The same minute could hide a stall of 30 s in other seeds.
 

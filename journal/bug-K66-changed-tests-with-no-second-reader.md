@@ -3,6 +3,7 @@
 **Fixed.** Rank check, weak check.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading [the record of such checks](changed-tests.md), which stopped at `40240f7` but for `a48038d`. Since then 26 commits had changed tests or the simulator.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank check, weak check. The simulator does not check that a read is committed while a lost journal is being replaced, and `tidewater chaos` takes the job's word for where its records in doubt begin, so an early read or a needless block could pass there. Runs with no remedy are judged exactly.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. Each excuse was a count or a period, where it should name the records or keys that it covers.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank check, weak check. Nothing has run on Docker, Kubernetes or NFS, no run under load has an unclean election of an input or a journal, and CI runs none of the trials with clock jumps, suspensions or remedies under faults. Try your own deployment under faults before you rely on it.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 It was found by reading. Besides the above, the four pairs in `RemediesTogetherTest` have not run on real processes, and the `Delete` and `Alter` ACLs are untested.
 
 `EmptiedVoterIT` and `TruncationIT` skip themselves on Kafka 3.9. Other tests do when a program or a JDK 17 is missing, and the starter's tests do below JDK 25.

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 A worker was frozen with a commit on its way, for longer than the broker remembered its producer, and both its clocks stood still. A spare went on to result 20.
 The worker woke, took the acknowledgement for fresh evidence, and the output ended "19, 20, 11".
 

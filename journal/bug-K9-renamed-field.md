@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
 `totalWh` became `totalWattHours` in declared state. `upgrade` succeeded, and the next total was 1 where 11 was right.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 One dead letter of the metering job was refused, while its other outputs flowed on for 5.4 million readings. The remedy that `status` advised fenced the worker. Each controller that then took
 the lead ended with `OutOfMemoryError`. Meanwhile the journal was never trimmed. F1 is another report of the same bug, with an offline partition and a killed worker.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 A debugger stopped a worker as it sealed a commit. The worker was fenced, the journal was replaced, and filler took the new partition to the offset that the worker expected.
 On waking it repeated 46 records. On Kafka 4.4 the same run was exact. K25 is an earlier report of the same bug.
 

@@ -3,6 +3,7 @@
 **Open.** Rank 2, broken promise. If every node is killed under load, as by a power cut, and stays down until Kafka has forgotten the producers and deleted the last results, the job blocks, and `resume-output` must repeat or skip those results. Stop a job with SIGTERM or `down`, and keep either outputs or `producer.id.expiration.ms` for longer than any outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 On real processes, after a stop of two days, `--resend` gave 401,193 results for 400,000 events: all the records in doubt had been written. A crash with a controller running cannot meet this, since the failover comes within seconds.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 A worker of 512 MiB with 64 partitions and 12 million readings in zstd ended with `OutOfMemoryError` within seconds, in every life. So did one
 with the default 2 GiB and 320 partitions. That was also reported as F3.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 On real processes, the broker kept producers for seven days and the output kept records for one. The job was killed under load and started 48 hours later. `status` said that the broker had forgotten the producer, which it had not. After `--resend`, every failover failed with `OUT_OF_ORDER_SEQUENCE_NUMBER`.
 
 ## Cause

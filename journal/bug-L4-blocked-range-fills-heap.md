@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 A range was blocked on a quiet partition, beside busy ones with uncompressed input. After about 100 s its worker of 512 MiB ended with `OutOfMemoryError`. That was also reported as F6.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank 3, outage. If a rare record, such as a dead letter, gets no answer from a partition that retention has emptied, and the worker then fails too or the partition's leader changes more than once, the output blocks and asks for `resume-output`. Keep such topics' records for ever; if it happens and the record is not in the topic, `--resend` is right.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 On real processes, the dead-letter partition was empty, its leader was replaced after 14 s, and one bad record came in between. `status` then said that records had been deleted or compacted, though none had been meanwhile.
 
 ## Cause

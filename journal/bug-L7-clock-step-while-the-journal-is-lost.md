@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 On real processes, the journal was deleted under load, and a worker's time of day was set ahead by 3 s. After `replace-journal --yes`, `status` said for good that the worker could not publish until the journal told the brokers' time.
 
 ## Cause

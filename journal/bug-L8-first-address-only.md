@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 A name had two addresses, and only the second had a broker. As `--bootstrap`, no node started. As the broker's advertised name, with the first address dropping connections, no controller led.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
 A debugger stopped a worker for 45 s as it entered `KafkaLog.publish`, on a broker that forgot producers after 20 s. It woke and repeated 11 records, and the job was healthy.
 
 ## Cause

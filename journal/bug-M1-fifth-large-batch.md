@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [A5](bug-A5-batch-over-64-mib.md).
 Sixteen partitions each had one zstd batch of 140 KB that unpacks to 900 MB. After three minutes their worker had 58% of the results, and was getting slower.
 A batch of a megabyte can unpack to some 30 GB, and five of those would have taken days. It was found in an attack on [A5](bug-A5-batch-over-64-mib.md).
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 One `GET /v1/keys/KEY` for a key whose view had 35 MB ended both workers and the spare. This was also reported as S3.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, security hole.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 Under the usual umask of 022, the user `nobody` found a key's state in the store, a worker's runs and the journal of a cluster with `--secrets`. That user could also make the directory first and
 leave a `cluster.json` in it, whose `worker_jvm_options` the operator's `up` then ran. That field can name a Java agent.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, security hole.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 A certificate for `printer.example` from the same authority read the journal, and wrote an event that the job counted. After the documented three steps to change the authority, a new worker
 exited with "SSL handshake failed", and the certificate of the removed authority still read the input.
 

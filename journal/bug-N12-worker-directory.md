@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 The store was `data/runs`, and a worker was started with `--dir data`. Within seconds a complete savepoint had lost its runs, and a user's file under `data/warm-up` was gone.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 Each was seen on real processes.
 
 1. `get` takes any 404 for "the job has no state for the key", as with `/v1` at the end of `--url`, or from a proxy.

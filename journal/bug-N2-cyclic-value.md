@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 The state was an order with eight lines, each with a field that pointed to the order. One `tidewater get KEY --state order` ran a controller out of memory, and then the next.
 An export of that state did the same.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 One `GET /v1/state` that named a key with a 7 MB value 128 times ended both workers of 1 GiB.
 
 ## Cause

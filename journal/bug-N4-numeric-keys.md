@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 With keys of `Codecs.KAFKA_INT`, `tidewater get 17` said that the key had no state, and `tidewater get 1234` showed that of 825373492.
 
 ## Cause

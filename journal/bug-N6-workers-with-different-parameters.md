@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 `rescale 2` exited with 0 and `status` said healthy, but half the keys got `?` where the job's parameter had `€`. With `TIDEWATER_PARAM` set in the shell, the new worker took that parameter too.
 With no locale, `get` of a key that is not ASCII also says that it has no state.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, security hole.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 A job took 300 ms a call, and forty callers with no token asked for `/v1/ready`, 188 times in 40 s. Five probes of `/v1/health` in a row ran into their timeout of 5 s. When the same callers asked for `/v1/health`, each probe took under 0.1 s.
 
 ## Cause

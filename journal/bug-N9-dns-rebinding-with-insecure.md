@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, security hole.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested the node's API, commands and defences.
 A node had `--insecure --http 0.0.0.0:PORT`. With `Host` and `Origin` both `evil.example:PORT`, as a browser sends them after DNS rebinding, a read and a rescale were answered with 200. A node on loopback gave 403.
 
 ## Cause

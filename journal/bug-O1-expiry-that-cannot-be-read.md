@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [B3](bug-B3-held-back-batch.md).
 A real broker forgot producers after a minute, and an ACL denied DescribeConfigs on the cluster. The job took a limit of five minutes on old stamps for a guard, and reported nothing. This is what is left of [B3](bug-B3-held-back-batch.md) on such a cluster.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
-It was found by attacking the fix of [L1](bug-L1-blocked-output-killed-controllers.md). Forty finishers, each behind the same offline partition and with one commit that carried 100 KB, held 4 MB where they were to share 300 KB.
+It was found by a reviewer who attacked the fix of [L1](bug-L1-blocked-output-killed-controllers.md). Forty finishers, each behind the same offline partition and with one commit that carried 100 KB, held 4 MB where they were to share 300 KB.
 With the shipped settings a commit can carry 14 MiB, so about 70 such workers would fill a controller's heap. One `resume-output` fences all workers that are blocked.
 
 ## Cause

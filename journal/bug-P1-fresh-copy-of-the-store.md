@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K2](bug-K2-store-copy.md).
 It is what the fix of [K2](bug-K2-store-copy.md) left. In the simulator the controllers were down, a copy was mounted under the one worker, and that took a snapshot.
 The worker then lost its disk and got the right store back. Its range stayed blocked, and `status` named the lost run.
 

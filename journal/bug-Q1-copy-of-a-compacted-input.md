@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found by reading the fix of [K14](bug-K14-compacted-input.md). On a real broker, a topic was compacted after the savepoint's offset, and the copy succeeded with fewer records than had been sent.
+It was found by a reviewer who read the fix of [K14](bug-K14-compacted-input.md). On a real broker, a topic was compacted after the savepoint's offset, and the copy succeeded with fewer records than had been sent.
 The new topic has no gaps, so the job that starts on it cannot notice.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Who found it is not recorded.
 It was found by reading, and the simulator confirmed it. An operator who had accepted a few lost records with `--skip-lost-input` could start a job on a topic whose copy had failed halfway. Nothing was said, and all the records that had not been copied were skipped.
 
 ## Cause

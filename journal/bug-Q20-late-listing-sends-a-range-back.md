@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [Q8](bug-Q8-replica-under-a-running-worker.md), and was in no release. In the simulator the leader's listings lacked the newest runs, while a move took longer than three of them.
+It was found by a reviewer, in an attack on [Q8](bug-Q8-replica-under-a-running-worker.md), and was in no release. In the simulator the leader's listings lacked the newest runs, while a move took longer than three of them.
 The new owner ended its term, although the store had every run. No answer was wrong. That worker's other ranges then move too, so with large state one such failover could have caused the next.
 
 ## Cause

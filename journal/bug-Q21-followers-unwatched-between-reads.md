@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-It was found in an attack on [E12](bug-E12-idle-behind-slow-writes.md). In the simulator, with `commit-interval=5s`, an event that had waited behind a write of three seconds was late.
+It was found by a reviewer, in an attack on [E12](bug-E12-idle-behind-slow-writes.md). In the simulator, with `commit-interval=5s`, an event that had waited behind a write of three seconds was late.
 
 ## Cause
 `FollowerWatch` ran for one second after each read of a quiet partition, and the reads were five seconds apart.

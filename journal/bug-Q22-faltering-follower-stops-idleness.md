@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [E12](bug-E12-idle-behind-slow-writes.md), and was in no release. In the simulator a job had `idleAfter` two minutes, and one write in every 90 s took 1.5 s. Its quiet partition never went idle, so its windows would not have closed.
+It was found by a reviewer, in an attack on [E12](bug-E12-idle-behind-slow-writes.md), and was in no release. In the simulator a job had `idleAfter` two minutes, and one write in every 90 s took 1.5 s. Its quiet partition never went idle, so its windows would not have closed.
 Also, once a worker had seen one slow write, every range that it opened later waited 20 s for its idle watermark.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found by reading the fix of [R5](bug-R5-partial-import-called-complete.md), and a test confirmed it. An export was cut into three files, and the second alone made a complete savepoint.
+It was found by a reviewer who read the fix of [R5](bug-R5-partial-import-called-complete.md), and a test confirmed it. An export was cut into three files, and the second alone made a complete savepoint.
 
 ## Cause
 With neither the first line nor the last, the file passed for a hand-written one, which need not say how many cells it has.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found by reading the fix of [S1](bug-S1-unsaved-spans.md). In the simulator, twelve workers each had a part of one partition and unsaved changes, and the parts were joined. The new owner brought 35 MB,
+It was found by a reviewer who read the fix of [S1](bug-S1-unsaved-spans.md). In the simulator, twelve workers each had a part of one partition and unsaved changes, and the parts were joined. The new owner brought 35 MB,
 where `snapshot-journal-bytes` was 2 MB. With the defaults, each further worker could add 64 MiB, until no heap held the range.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K5](bug-K5-damage-in-the-store-goes-unseen.md).
 It is what the fix of [K5](bug-K5-damage-in-the-store-goes-unseen.md) left. On real processes, four bytes of a savepoint's run were changed, and a job was started from it. The job was created, and waited for good when it met that block.
 By then it may have published other keys' results, which a start from another savepoint repeats.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [K5](bug-K5-damage-in-the-store-goes-unseen.md). In the simulator a restarted worker's disk refused a single write, and the worker deleted its old files before their copies in the store had been read.
+It was found by a reviewer, in an attack on [K5](bug-K5-damage-in-the-store-goes-unseen.md). In the simulator a restarted worker's disk refused a single write, and the worker deleted its old files before their copies in the store had been read.
 Had one of those been damaged, the last good copy would have gone.
 
 ## Cause

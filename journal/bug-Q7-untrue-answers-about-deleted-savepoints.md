@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
-Both were found in an attack on [K32](bug-K32-savepoint-objects-deleted-unseen.md), and tests confirmed them.
+Both were found by a reviewer, in an attack on [K32](bug-K32-savepoint-objects-deleted-unseen.md), and tests confirmed them.
 
 - A deletion was refused because a job had just started from the savepoint. `status` then said that the savepoint had gone although nobody had deleted it, and advised `savepoint delete --force`. That would have deleted the new job's state.
 - `savepoint delete --force` with a misspelt id answered "Deleted", and left the savepoint that was meant.

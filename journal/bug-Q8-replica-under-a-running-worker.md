@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [P1](bug-P1-fresh-copy-of-the-store.md).
 It is what the fix of [P1](bug-P1-fresh-copy-of-the-store.md) left. In the simulator the controllers were down, such a replica was mounted under the one worker, and that took a snapshot. The worker then lost its disk and got the right store back.
 Its range stayed blocked, and `status` named the lost run. No answer was wrong. The state is lost only if the replica is gone too.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [R4](bug-R4-latest-differs-between-shards.md), and a test confirmed it. A script that looks the ends up for each shard, and gives them to `--start` in a file, has the later shards skip what was sent in between.
+It was found by a reviewer, in an attack on [R4](bug-R4-latest-differs-between-shards.md), and a test confirmed it. A script that looks the ends up for each shard, and gives them to `--start` in a file, has the later shards skip what was sent in between.
 
 ## Cause
 A shard keeps only the offsets of its own partitions, and the shards compared only their state and their watermarks.

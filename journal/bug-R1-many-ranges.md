@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 A counting job with 2,500 partitions on one worker had committed none of 40,000 records after 40 s. Every range waited for "its turn on a busy worker".
 
 ## Cause

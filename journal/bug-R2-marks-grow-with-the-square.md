@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 On real processes, two stages of 1,000 partitions on one worker gave none of 80,000 results in 160 s. `nexmark` on 320 partitions and one worker read 12,000 of 100,000 events in a minute; on 100 partitions it had read all within 30 s.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 On real processes at `6bfbb9f`, with 1,850 partitions in each of two stages, one worker wrote commits of 68.7 MB, which Kafka took since they compress to 10 MB. After a restart all ranges stayed down, because the controller could not unpack one. Reading has since been rewritten, and that run has not been repeated; the commit is as large as it was.
 
 ## Cause

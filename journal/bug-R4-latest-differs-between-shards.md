@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 On real processes, two shards began and the senders resumed. One shard was killed and run again. The job from that savepoint was healthy, never read 2,835 acknowledged events, and had 945 of 2,000 keys wrong.
 
 ## Cause

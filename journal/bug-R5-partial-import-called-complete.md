@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 On real processes, two shards were each given half of 2,000 keys, and the savepoint was complete with 1,023. An export in three files was imported without the first, and was complete with 993.
 
 ## Cause

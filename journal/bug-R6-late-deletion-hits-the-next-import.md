@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 On real processes and S3, one `DELETE` of a manifest was answered with 504, and carried out 25 s later. By then the id had been imported again and was complete. It turned incomplete.
 
 ## Cause

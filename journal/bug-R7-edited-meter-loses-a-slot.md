@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 On real processes, two meters had the same three slots, and only `late` was changed for one of them. Its next bill had two slots, and its sums for the day and the month never came back to the other's.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 One connection that closed in the middle of a body ended an export. While 7% of answers were cut short, no worker of a restored job got through the trial of its code.
 
 ## Cause

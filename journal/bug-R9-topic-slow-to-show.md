@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested restores, imports, S3 and jobs with many partitions.
 With 1,850 partitions, a new job's controller exited with "has no topic ...; create it first".
 
 ## Cause

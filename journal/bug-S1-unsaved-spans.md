@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 The store was full, and the worker stopped after 64 MiB of journal, as it should. After each restart it wrote 64 MiB more. From about the sixth on it ran out of memory,
 and so did every later worker, even once the store had room.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 400 keys had 1,100,000 bytes each. Their worker of 512 MiB was killed, and each value was updated three times. The new worker ran out of memory. With 1,000,000 bytes it did not.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 A function threw `new Error("unreachable")`, and the worker exited. So did each worker that took over its range. That happened under
 `onFailure(DEAD_LETTER)` too, and even if the call had only run ahead and would never throw in log order. A service with a timeout of
 `ChronoUnit.FOREVER` did the same. This was also reported as A11.

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 Six million events for one key each changed one of 100 counters in its map. The worker of 512 MiB died in `Fold.open`, and so did each later owner, which had to fold the same commits.
 
 ## Cause

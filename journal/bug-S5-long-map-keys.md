@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 A job that used records of 100 KB as a map's keys ran its worker out of memory after about 3,500 records, while `tidewater_cache_bytes` stayed at its budget.
 
 ## Cause

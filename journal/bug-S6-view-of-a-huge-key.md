@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 A view counted the entries of a key of 600 MB. The read timed out, but the cache went on growing until the worker ran out of memory.
 
 ## Cause

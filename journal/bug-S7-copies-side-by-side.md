@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 Eight keys in eight ranges of one worker had 90 MB each, and each got an event that called `entries()`. The worker of 512 MiB ran out of memory, and so did every later one.
 The same events passed one after another.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 A call used a list as a work queue. It removed the only task and added the next, and the walk ended with that one left behind.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested keyed state and its migration.
 A function summed a map in a parallel stream. One call committed 250164 where the sum was 251650, and most others became dead letters with a decoding error.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by the simulator.
 The simulator's `SAVED_ALARMS` seed 13 failed P5, once an unrelated change had shifted its timing. A stage stood still for 63 s after the faults had ended, and a savepoint of the quiet job failed.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [A1](bug-A1-fields-of-a-json-key.md).
 A job's key held a `TreeSet` of labels, in JSON. Its savepoint was taken with the earlier build. This build refused every worker, with the very same jar: "it is now encoded differently". Every upgrade would have been refused too.
 
 ## Cause

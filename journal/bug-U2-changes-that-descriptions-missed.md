@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fixes of [A1](bug-A1-fields-of-a-json-key.md), [V6](bug-V6-type-of-a-protobuf-field.md) and [V8](bug-V8-field-of-a-set-element.md).
 Four changes were accepted. Two stored Protobuf fields were put into one `oneof`, whose parser keeps only the last. A constant was inserted into a Protobuf enum, so that stored numbers meant other constants.
 A JSON `List` became a `Set`, which drops repeats. A field was given up that told the elements of a JSON `Set` apart, which merges them.
 

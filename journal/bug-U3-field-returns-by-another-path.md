@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K9](bug-K9-renamed-field.md).
 A record had two fields of one type, and an upgrade gave up a field of that type. Later code had the field again in the second place only. It was accepted, and would have shown old values for the keys that had not been written meanwhile.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
+Found by a reviewer who attacked the fixes of [A1](bug-A1-fields-of-a-json-key.md), [A9](bug-A9-sides-of-a-join.md), [A10](bug-A10-old-workers-erase-a-new-field.md) and [V6](bug-V6-type-of-a-protobuf-field.md).
 Code with any fields at all is accepted after a writer of the earlier build whose format is `json`.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fixes of [C2](bug-C2-controller-with-other-code.md) and [C7](bug-C7-first-controllers-input.md).
 Such a controller's `/v1/ready` answered 200 at first, and then 503. While Kafka was slow or away it stayed at 200, so a rolling restart could have gone on to replace every controller with the wrong code.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 4,000 keys each fetched 200 KB behind one request that took 50 s. The worker died after about 2,450 answers, and so did the spare.
 A function that asked again after each failure kept 227,067 of them, and died too.
 

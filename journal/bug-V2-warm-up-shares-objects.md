@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 A job cached a service's answers in a field of its provider, and cached "unknown" when the service failed. In a warm-up every request fails, so after a rescale onto the spare
 63 of 100 results were "unknown". Another job kept an `Output` in a field, and every range blocked once the spare was needed.
 

@@ -3,6 +3,7 @@
 **Open.** Rank 2, wrong answer. A request that a fenced worker had already begun can still reach its service after the new owner's later ones, if it is held up for longer than the service's timeout, or for a minute if that timeout is over an hour, so a request that writes can leave an old value. Put a version from the key's state in each such request, and have the other system refuse an older one.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 A key's first request took 25 s, and the job grew meanwhile. The new owner made all three of its requests, and the old one ended 24 s after them. A split on one worker did the same. The job's own results were right.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 After 32 requests had blocked in native code, 100 sound events all committed their fallback, with no request made. Metrics and reads did not answer, and the job was called healthy.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 With a limit of 10 and a handler that ignored interrupts, the other system had 1,000 requests open from one worker, 50 of each key.
 
 ## Cause

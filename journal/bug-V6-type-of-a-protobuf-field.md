@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, lost data.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 A sum was stored as an `int64`, and the new code declared a `double`. One key's totals were 100, 200, 300, 100.0.
 
 ## Cause

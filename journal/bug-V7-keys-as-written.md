@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 A producer wrote the key `{"id": 2}`, with a space. A read by name said that it had no state, and one of `{"id":3,"shop":"b"}` showed that of `{"id":3}`.
 For a map with keys of bytes, passing a page's `next` as `from` gave an empty last page.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
 Two elements of one stored set differed only in the removed field. At that key's next event its range blocked with "two stored keys or elements read as equal".
 
 ## Cause

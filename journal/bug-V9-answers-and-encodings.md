@@ -3,6 +3,8 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
+
 - A function took the first element out of a service's answer and asked about it. Each time that it was unwound and run again it took the next, until the list was empty.
   With a cache in front, a service could also be given the answer of another that had its name.
 - `AvroCodec` wrote two equal maps as different bytes, so one key could be split in several.

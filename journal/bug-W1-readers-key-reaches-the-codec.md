@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, security hole.
 
 ## How it showed
+Found by a reviewer who attacked the fixes for reads by key.
 The key codec read a length of four bytes, and made an array of it. One `GET /v1/keys/abcd` ended the worker and then the spare. `tidewater get abcd` ended the controller.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
-It was found in an attack on [K16](bug-K16-record-that-exhausts-the-heap.md), whose fix caused it. Two kills that landed in one slow call blocked its range for good.
+It was found by a reviewer, in an attack on [K16](bug-K16-record-that-exhausts-the-heap.md), whose fix caused it. Two kills that landed in one slow call blocked its range for good.
 So did a single death in any call, if the next process in that directory was killed while it joined.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
-It was found in an attack on [V3](bug-V3-old-request-after-a-move.md), whose fix caused it. A job with a quick service was rescaled just after its controller had restarted, and its next request waited for 9.75 s.
+It was found by a reviewer, in an attack on [V3](bug-V3-old-request-after-a-move.md), whose fix caused it. A job with a quick service was rescaled just after its controller had restarted, and its next request waited for 9.75 s.
 A range that moved between two sound workers, just after a third had failed, waited too.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank 3, outage. After an upgrade, a job whose keys have undeclared states of different names, more than about 25 in all, can block at a merge or a crash until you vouch for it. Declare the state, or give `--same-fields STAGE:undeclared` at each upgrade.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K37](bug-K37-unchecked-state.md).
 A worker with 400 ranges and 20 undeclared states is upgraded to code that keeps them as they are, and works. It is killed. A part of its ranges then block on the next worker with the same code.
 
 ## Cause

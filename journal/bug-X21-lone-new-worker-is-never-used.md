@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K36](bug-K36-one-way-upgrades.md).
 One spare has code that adds a state. A rescale by one never ends. If an old worker dies instead, the job stays one short for good, although the spare is well. That breaks PR54, by which a rescale ends with that many workers and missing ones are used as they join.
 
 ## Cause

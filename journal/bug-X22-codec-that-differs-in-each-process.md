@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [K37](bug-K37-unchecked-state.md).
 A hand-written codec has a final field with a random id. Each worker that is put to work adds one more schema to the job's writers, which are never dropped, and are in every snapshot of the control log and every savepoint.
 
 ## Cause

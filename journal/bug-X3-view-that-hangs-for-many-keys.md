@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
-It was found in an attack on [K17](bug-K17-view-that-hangs.md). Reads of six keys cost six restarts. Where the view exhausted the heap instead, reads of twelve keys cost 25.
+It was found by a reviewer, in an attack on [K17](bug-K17-view-that-hangs.md). Reads of six keys cost six restarts. Where the view exhausted the heap instead, reads of twelve keys cost 25.
 
 ## Cause
 Only the key that had hung was declined, and a reader chooses the keys.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [K37](bug-K37-unchecked-state.md), whose fix caused it. A codec that puts a random salt in each value was refused in every upgrade and every start from a savepoint, unless its trial was skipped.
+It was found by a reviewer, in an attack on [K37](bug-K37-unchecked-state.md), whose fix caused it. A codec that puts a random salt in each value was refused in every upgrade and every start from a savepoint, unless its trial was skipped.
 
 ## Cause
 The trial asks a codec that describes no fields to write again every byte that it has read.

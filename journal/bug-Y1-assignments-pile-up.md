@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+First suspected by an outside tester of `6bfbb9f`, who left it as an unproved lead.
 It was found by reading, and the simulator confirms it. A decision was made while the control log was offline. For as long as that lasted, the leader kept one more assignment in memory for each heartbeat of each worker that the decision concerned.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [F5](bug-F5-leader-that-cannot-reach-workers.md), in the simulator. A cut left the leader with most workers, and the standby with one. Then the leader's workers died.
+It was found by a reviewer, in an attack on [F5](bug-F5-leader-that-cannot-reach-workers.md), in the simulator. A cut left the leader with most workers, and the standby with one. Then the leader's workers died.
 No range gave results for as long as the cut lasted, although the standby and its worker could have run the job. Two workers in two racks are enough for that.
 
 ## Cause

@@ -3,6 +3,7 @@
 **Open.** Rank 3, broken promise. In a stage with event time, a function that hangs or exhausts the heap before it uses any state, timer or service can cost one restart of each worker that has a range of that partition, and not just one. Read some state before any step that may not end, or move that step into a service.
 
 ## How it showed
+Who found it is not recorded.
 In the simulator two workers shared a partition, and the function hung on one record. Both workers stood still for `call-timeout` and were restarted. Then only the record's own range was blocked, and the other went on.
 PR58 promises one restart.
 

@@ -3,6 +3,7 @@
 **Fixed.** Rank 1, wrong answer.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [A2](bug-A2-rejected-record-moves-watermark.md).
 In the simulator two workers shared a partition, and both were killed while they ran the function on one record, to see whether it moves the watermark. The record was sound, and counted after a pause.
 But the 20 events behind it, which it should have made late, counted too. The job was healthy.
 

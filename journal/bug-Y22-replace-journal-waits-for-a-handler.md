@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [V3](bug-V3-old-request-after-a-move.md).
 In the simulator a request's handler never ended, and then the journal was lost. `replace-journal` never finished. `status` said both "do not stop any worker" and "restart this worker".
 After a restart the only way on is `--go-back`, which may publish results twice.
 

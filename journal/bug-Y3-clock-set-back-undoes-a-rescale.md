@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, broken promise.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [C13](bug-C13-clock-jump-stops-the-schedule.md).
 It came with the fix for [C13](bug-C13-clock-jump-stops-the-schedule.md), and the simulator shows it. A job with a schedule was rescaled from 5 workers to 7. The leader's clock was then set back by an hour, and the job went back to 5 at once.
 
 ## Cause

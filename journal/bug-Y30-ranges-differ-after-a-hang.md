@@ -3,6 +3,7 @@
 **Open.** Rank 2, wrong answer. If the job's code hangs as a record's time is read on one worker but not on another, their ranges can differ on which of the events behind it are late. Put steps that hang only now and then, such as calls to other systems, into a service, and keep them out of codecs and timestamp functions.
 
 ## How it showed
+Who found it is not recorded.
 In the simulator two workers shared a partition, and the function hung on one record before it used its context. The other range passed the record without its time, and counted its 4 older events.
 After an upgrade, a `retry-record` or a start from a savepoint, the record's own range read its time, and found its 16 events of the same age late. The job was healthy. PR32 forbids that.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [F8](bug-F8-work-for-a-worker-that-is-cut-off.md), in the simulator. After three minutes the worker still had its ranges beside four spares. No answer was wrong, and it caught up when the cut ended.
+It was found by a reviewer, in an attack on [F8](bug-F8-work-for-a-worker-that-is-cut-off.md), in the simulator. After three minutes the worker still had its ranges beside four spares. No answer was wrong, and it caught up when the cut ended.
 
 ## Cause
 The leader fences a worker that cannot commit or publish while the leader itself gets through. Nothing does the same for reads. A spare reads no input, so it cannot know that it would fare no better.

@@ -3,6 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [N9](bug-N9-dns-rebinding-with-insecure.md).
 It came with the fix for [N9](bug-N9-dns-rebinding-with-insecure.md). `/v1/health` and `/v1/ready` answered 403 under a name that the node had not been told of, such as a service's or a load balancer's.
 So after an upgrade a supervisor could have restarted sound nodes over and over. The probes in `deploy/kubernetes` were not affected, since those nodes have secrets.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, security hole.
 
 ## How it showed
-It was found by reading the fix for [K47](bug-K47-stolen-keys-and-handshake-floods.md). The holder of a stolen key who dialled all the time could have had one connection outlast the removal of its authority.
+It was found by a reviewer who read the fix for [K47](bug-K47-stolen-keys-and-handshake-floods.md). The holder of a stolen key who dialled all the time could have had one connection outlast the removal of its authority.
 
 ## Cause
 `MutualTls.secure` took the authorities first, and listed the connection for review afterwards. A renewal between the two saw nothing to review.

@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, security hole.
 
 ## How it showed
+Found by a reviewer who attacked the fix of [B1](bug-B1-emptied-last-leader.md).
 Three `tidewater broker`s demanded certificates of their clients. While one was down, a stranger listened on its controller port. The others called it, and sent a partition's records for its topic id.
 It was found in an attack on [B1](bug-B1-emptied-last-leader.md). The same calls go to a fenced broker's port for clients, and a broker that waits there took a log from whoever called.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [M1](bug-M1-fifth-large-batch.md). Reading deep inside four such batches took a process from 176 to 711 MB. Twelve took no more, and all of it was given back afterwards.
+It was found by a reviewer, in an attack on [M1](bug-M1-fifth-large-batch.md). Reading deep inside four such batches took a process from 176 to 711 MB. Twelve took no more, and all of it was given back afterwards.
 
 ## Cause
 `OpenBatches` keeps four decompressors, and each has a window of up to 128 MiB, which its batch's sender chooses. No budget counts them.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [A17](bug-A17-five-silent-mistakes.md), and was in no release. A `process` function had `catch (RuntimeException e)` around its own output, and skipped or rejected the record there.
+It was found by a reviewer, in an attack on [A17](bug-A17-five-silent-mistakes.md), and was in no release. A `process` function had `catch (RuntimeException e)` around its own output, and skipped or rejected the record there.
 When a later branch changed that record, the other branch's result was missing and nothing blocked. In a stage with `OnFailure.DEAD_LETTER`, a wrapper with a message of over 4,000 characters made a dead letter too.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [J1](bug-J1-sorted-sets-broke-sound-types.md), and was in no release. A `Set<LocalDate>` with `@JsonSerialize(contentUsing = ...)` could not be written.
+It was found by a reviewer, in an attack on [J1](bug-J1-sorted-sets-broke-sound-types.md), and was in no release. A `Set<LocalDate>` with `@JsonSerialize(contentUsing = ...)` could not be written.
 Nor could a set whose elements point back at its holder, by a field that `@JsonIgnoreProperties` on the set leaves out.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-It was found in an attack on [K31](bug-K31-savepoint-with-no-topic-id.md). In the simulator, a job started from a savepoint with no topic ids, with both options, and counted the input's first records twice.
+It was found by a reviewer, in an attack on [K31](bug-K31-savepoint-with-no-topic-id.md). In the simulator, a job started from a savepoint with no topic ids, with both options, and counted the input's first records twice.
 An operator would give both for a job with two inputs, of which one has been created again.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [Q2](bug-Q2-unfinished-copy-waived.md). In the simulator a stopped job had two savepoints, with the same offsets. A copy of the unread input was begun for one and never finished, and a job started on that topic from the other.
+It was found by a reviewer, in an attack on [Q2](bug-Q2-unfinished-copy-waived.md). In the simulator a stopped job had two savepoints, with the same offsets. A copy of the unread input was begun for one and never finished, and a job started on that topic from the other.
 The records that had not been copied would never have been processed. A savepoint and the import of its edited export are such a pair too.
 
 ## Cause

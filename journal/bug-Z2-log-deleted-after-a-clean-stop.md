@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [D1](bug-D1-log-deleted-by-hand.md). One of a partition's two complete replicas was stopped in good order, that partition's directory was deleted, and the broker was started again.
+It was found by a reviewer, in an attack on [D1](bug-D1-log-deleted-by-hand.md). One of a partition's two complete replicas was stopped in good order, that partition's directory was deleted, and the broker was started again.
 The leader crashed before it had caught up. Kafka elected the emptied replica, and the old leader erased its acknowledged records.
 
 ## Cause

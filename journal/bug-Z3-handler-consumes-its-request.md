@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-It was found in an attack on [V9](bug-V9-answers-and-encodings.md), whose fix caused it. A request was a `ByteBuffer`, which its handler read. The handler was then called again with the empty buffer, and the function got that answer.
+It was found by a reviewer, in an attack on [V9](bug-V9-answers-and-encodings.md), whose fix caused it. A request was a `ByteBuffer`, which its handler read. The handler was then called again with the empty buffer, and the function got that answer.
 
 ## Cause
 A reply was matched with the hash that its request had had, even for a call that was parked and waiting for just that reply.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-It was found in an attack on [A16](bug-A16-abandoned-state-comes-back.md). A plain stage replaced the function `silence`, which had had `inTimeOrder()`, and kept its state `silence.due`. Its `onTimer` was given the leftover timers.
+It was found by a reviewer, in an attack on [A16](bug-A16-abandoned-state-comes-back.md). A plain stage replaced the function `silence`, which had had `inTimeOrder()`, and kept its state `silence.due`. Its `onTimer` was given the leftover timers.
 When sliding windows took the name instead, one window came twice, the second time with a count of 1 for 2.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [A7](bug-A7-json-that-cannot-be-read.md). Of 5,000 small, valid records, each with one name of its own in a map, one was rejected after some 2,000 had been read.
+It was found by a reviewer, in an attack on [A7](bug-A7-json-that-cannot-be-read.md). Of 5,000 small, valid records, each with one name of its own in a map, one was rejected after some 2,000 had been read.
 Those names were made to collide, but a map with 20,000 keys such as `tenant-0000-meter-000000000001` could not be written either.
 The metering job's own parser rejected a sound event with an unknown field in the same way, and an import refused such a map.
 

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [M1](bug-M1-fifth-large-batch.md). A partition that finished a batch took its place again for the next, before the one that was waiting had asked again.
+It was found by a reviewer, in an attack on [M1](bug-M1-fifth-large-batch.md). A partition that finished a batch took its place again for the next, before the one that was waiting had asked again.
 
 ## Cause
 `OpenBatches` gave a free place to whoever asked first, and a partition that has been turned away asks only once a second.

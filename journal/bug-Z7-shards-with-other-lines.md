@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [R5](bug-R5-partial-import-called-complete.md). Each of two shards was given one day's file, with a line for each of the same keys. The savepoint was complete, and every key lacked a day.
+It was found by a reviewer, in an attack on [R5](bug-R5-partial-import-called-complete.md). Each of two shards was given one day's file, with a line for each of the same keys. The savepoint was complete, and every key lacked a day.
 
 ## Cause
 The shards compared only how many lines they had seen, and their keys.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found in an attack on [S10](bug-S10-values-over-a-mebibyte.md). 100 keys in eight ranges had 4,200,000 bytes each. Their worker of 512 MiB was killed, and each value was updated three times.
+It was found by a reviewer, in an attack on [S10](bug-S10-values-over-a-mebibyte.md). 100 keys in eight ranges had 4,200,000 bytes each. Their worker of 512 MiB was killed, and each value was updated three times.
 Three workers in a row ran out of memory, each after some 30 updates.
 
 ## Cause

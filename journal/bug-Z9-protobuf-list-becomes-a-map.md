@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found in an attack on [U2](bug-U2-changes-that-descriptions-missed.md). A field `repeated Entry charges`, whose entries had the fields 1 and 2, could become `map<int64, int64> charges`.
+It was found by a reviewer, in an attack on [U2](bug-U2-changes-that-descriptions-missed.md). A field `repeated Entry charges`, whose entries had the fields 1 and 2, could become `map<int64, int64> charges`.
 The bytes are the same, but a map keeps only the last entry of each key.
 
 ## Cause
