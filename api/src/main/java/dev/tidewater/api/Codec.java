@@ -10,6 +10,11 @@ import java.util.Set;
 public interface Codec<T> {
     byte[] encode(T value);
 
+    /** As {@link #encode}, for a key or a value in a topic that others read. It may take what {@link #decode} could not give back. */
+    default byte[] encodeOutput(T value) {
+        return encode(value);
+    }
+
     /**
      * Reads one value from part of an array, which it must neither change nor keep.
      *

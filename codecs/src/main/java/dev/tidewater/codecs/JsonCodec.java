@@ -8,26 +8,33 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A Java record, or any other type that Jackson can bind, as JSON. Needs {@code jackson-databind}. */
 public final class JsonCodec<T> implements Codec<T> {
     private static final ObjectMapper STRICT = mapper().build();
+    private static final byte[] NO_PROPERTIES = {'{', '}'};
 
     private final Class<T> type;
     private final ObjectReader reader;
     private final ObjectWriter writer;
     private final ObjectMapper mapper;
+    private final JsonLosses losses;
     private final boolean sortsSets;
 
     private JsonCodec(Class<T> type, ObjectMapper mapper, boolean sortsSets) {
@@ -35,7 +42,9 @@ public final class JsonCodec<T> implements Codec<T> {
         this.mapper = mapper;
         this.reader = mapper.readerFor(type).with(withAnyNames(mapper));
         this.sortsSets = sortsSets;
-        this.writer = (sortsSets ? JsonSets.sortedIn(mapper) : mapper).writerFor(type);
+        ObjectMapper writing = JsonEmptyObjects.refusedIn(mapper);
+        this.writer = (sortsSets ? JsonSets.sortedIn(writing) : writing).writerFor(type);
+        this.losses = new JsonLosses(mapper);
     }
 
     /**
@@ -89,25 +98,90 @@ public final class JsonCodec<T> implements Codec<T> {
         return JsonFields.describe(type, mapper);
     }
 
+    /**
+     * Refuses a value that would not be read back as it is: one with a field that Jackson cannot see or set, say, or of a subclass
+     * that the JSON does not name. A field may be left out if it is {@code transient} or has {@code @JsonIgnore}.
+     */
     @Override
     public byte[] encode(T value) {
-        byte[] bytes;
+        byte[] bytes = write(writer, value);
+        T read;
         try {
-            bytes = writer.writeValueAsBytes(value);
+            read = decode(bytes, 0, bytes.length);
+        } catch (BadRecordException | IllegalStateException e) {
+            requireReadableTokens(bytes);
+            Throwable why = e.getCause() == null ? e : e.getCause();
+            throw unfit("it could not be read back: " + why.getMessage(), e);
+        }
+        Optional<String> loss = losses.between(value, read);
+        if (loss.isPresent()) {
+            throw unfit(
+                    "once it is read back, the value" + loss.get() + ". Let Jackson write and read that, with"
+                            + " @JsonTypeInfo for a subclass. If a field need not be kept, make it transient",
+                    null);
+        }
+        return bytes;
+    }
+
+    /** The type need not be readable. If it has no properties itself, as a sealed interface of records, the value's own are written. */
+    @Override
+    public byte[] encodeOutput(T value) {
+        byte[] bytes = write(writer, value);
+        if (value.getClass() != type && isWrittenAsDeclared()) {
+            byte[] own = write(writer.forType(value.getClass()), value);
+            if (Arrays.equals(bytes, NO_PROPERTIES)) {
+                bytes = own;
+            } else if (!treeOf(bytes).equals(treeOf(own))) {
+                // To write them would move a key that has been published to another partition.
+                throw unfit(
+                        "it would lack properties of its class "
+                                + value.getClass().getName() + ". Add @JsonTypeInfo, or use JsonCodec.of(Object.class)",
+                        null);
+            }
+        }
+        requireReadableTokens(bytes);
+        return bytes;
+    }
+
+    private byte[] write(ObjectWriter with, T value) {
+        try {
+            return with.writeValueAsBytes(value);
         } catch (IOException e) {
             if (e instanceof StreamConstraintsException || e.getCause() instanceof StreamConstraintsException) {
                 throw bad("it is nested too deeply");
             }
-            throw new IllegalArgumentException("cannot write a " + type.getName() + " as JSON", e);
+            throw unfit(reasonFor(e), e);
         }
-        // Jackson writes what it does not read: very long numbers and names, and names with half a surrogate pair.
+    }
+
+    /** Whether Jackson takes the properties of the declared type, whatever the value's class is. */
+    private boolean isWrittenAsDeclared() {
+        SerializerProvider provider = mapper.getSerializerProviderInstance();
+        try {
+            return type != Object.class
+                    && provider.findTypeSerializer(mapper.constructType(type)) == null
+                    && JsonMembers.writesProperties(provider.findValueSerializer(type));
+        } catch (IOException e) {
+            throw unfit(reasonFor(e), e);
+        }
+    }
+
+    private JsonNode treeOf(byte[] bytes) {
+        requireReadableTokens(bytes);
+        try {
+            return reader.readTree(bytes);
+        } catch (IOException e) {
+            throw unfit(reasonFor(e), e);
+        }
+    }
+
+    /** Jackson writes what it does not read: very long numbers and names, and names with half a surrogate pair. */
+    private void requireReadableTokens(byte[] bytes) {
         try {
             readTokens(bytes);
         } catch (IOException e) {
-            throw bad("it could not be read again: "
-                    + (e instanceof JacksonException known ? known.getOriginalMessage() : e));
+            throw bad("it could not be read again: " + reasonFor(e));
         }
-        return bytes;
     }
 
     @Override
@@ -146,7 +220,7 @@ public final class JsonCodec<T> implements Codec<T> {
     /** The text that was seen may have been meant as text. */
     private boolean holdsNotFinite(T value) {
         try (TokenBuffer tokens = new TokenBuffer(mapper, false)) {
-            writer.writeValue(tokens, value);
+            mapper.writeValue(tokens, value);
             JsonParser parser = tokens.asParser();
             while (parser.nextToken() != null) {
                 if (parser.isNaN()) {
@@ -181,6 +255,15 @@ public final class JsonCodec<T> implements Codec<T> {
                 }
             }
         }
+    }
+
+    private static String reasonFor(IOException e) {
+        return e instanceof JacksonException known ? known.getOriginalMessage() : e.toString();
+    }
+
+    /** The fault is the job's, so the event must not go to the dead letters. */
+    private IllegalArgumentException unfit(String why, @Nullable Exception cause) {
+        return new IllegalArgumentException("cannot write a " + type.getName() + " as JSON: " + why, cause);
     }
 
     private BadRecordException bad(String why) {

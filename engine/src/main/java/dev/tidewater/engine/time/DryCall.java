@@ -57,8 +57,8 @@ final class DryCall implements Context {
     @Override
     public <K, V> void emit(Output<K, V> output, K key, V value) {
         // A codec may refuse either.
-        long bytes = (long) output.keyCodec().encode(key).length
-                + output.valueCodec().encode(value).length
+        long bytes = (long) OutputBytes.ofKey(output, key).length
+                + OutputBytes.ofValue(output, value).length
                 + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
         emittedBytes += bytes;
         // No topic's setting lets these pass.

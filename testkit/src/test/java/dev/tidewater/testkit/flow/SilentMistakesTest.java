@@ -212,7 +212,7 @@ class SilentMistakesTest {
             tree = new Tree(Set.of(tree), writes);
         }
 
-        assertThat(JsonCodec.of(Tree.class).encode(tree)).isNotEmpty();
+        assertThat(JsonCodec.of(Tree.class).encodeOutput(tree)).isNotEmpty();
 
         assertThat(writes.get()).isBetween(17L, 17L * 17);
     }
@@ -225,7 +225,7 @@ class SilentMistakesTest {
     void aSetWhoseElementsOnlyItsFieldCanWriteIsSortedToo() {
         Set<LocalDate> days = new LinkedHashSet<>(List.of(LocalDate.of(2026, 2, 1), LocalDate.of(2026, 1, 1)));
 
-        byte[] json = JsonCodec.of(Dates.class).encode(new Dates(days));
+        byte[] json = JsonCodec.of(Dates.class).encodeOutput(new Dates(days));
 
         assertThat(json).asString(StandardCharsets.UTF_8).isEqualTo("{\"days\":[\"2026-01-01\",\"2026-02-01\"]}");
     }

@@ -7,6 +7,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.commit.OutputTopic;
 import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.OutputBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -56,13 +57,13 @@ final class Emissions {
                     "stage " + stage.name() + " emits to " + output.topic() + " but does not list it in writing(...)");
         }
         int index = outputPlaces[place];
-        byte[] keyBytes = output.keyCodec().encode(key);
+        byte[] keyBytes = OutputBytes.ofKey(output, key);
         Unencoded<V> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
         int maxBytes = maxRecordBytes.applyAsInt(index);
         if (late != null && late.mostBytes() <= maxBytes) {
             keep(new Emitted.LateUpsert(index, late), late.mostBytes());
         } else {
-            byte[] encoded = output.valueCodec().encode(value);
+            byte[] encoded = OutputBytes.ofValue(output, value);
             byte[] valueBytes = output.isInternal() ? Envelope.ofEvent(timestampMillis, encoded) : encoded;
             int bytes = keyBytes.length + valueBytes.length;
             if (bytes > maxBytes) {

@@ -1,0 +1,218 @@
+package dev.tidewater.codecs;
+
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a value with what its JSON was read back as, field by field, since its own {@code equals} may be missing or partial.
+ * It looks for what was lost, and lets another form of the same thing pass, such as another kind of list. What a serializer of
+ * the author's choice writes is taken on trust.
+ */
+final class JsonLosses {
+    /** An element with no {@code equals} has to be searched for, so only this many of a set's are. */
+    private static final int MOST_SEARCHES = 8;
+
+    private final ObjectMapper mapper;
+
+    /** Empty for a class that is not written property by property. */
+    private final Map<Class<?>, Optional<List<Field>>> fields = new ConcurrentHashMap<>();
+
+    JsonLosses(ObjectMapper mapper) {
+        this.mapper = mapper;
+    }
+
+    /** The path to the first thing that is lost, and how. */
+    Optional<String> between(Object written, Object read) {
+        return Optional.ofNullable(new Walk().lossIn(written, read));
+    }
+
+    private final class Walk {
+        /** The objects that are being compared, to which a field may lead back. */
+        private final IdentityHashMap<Object, Object> open = new IdentityHashMap<>(4);
+
+        @SuppressWarnings("ReferenceEquality")
+        @Nullable
+        String lossIn(@Nullable Object written, @Nullable Object read) {
+            if (written == null || written == read) {
+                return null;
+            } else if (read == null) {
+                return isEmpty(written) ? null : " would be null";
+            } else if (written instanceof Number number) {
+                return !isOfJava(number) || isSameNumber(number, read) ? null : " would be another number";
+            } else if (written instanceof String
+                    || written instanceof Boolean
+                    || written instanceof Character
+                    || written instanceof Enum<?>) {
+                return written.equals(read) || written.getClass() != read.getClass() ? null : " would be another value";
+            } else if (open.put(written, read) != null) {
+                return null;
+            }
+            String loss = lossInParts(written, read);
+            open.remove(written);
+            return loss;
+        }
+
+        private @Nullable String lossInParts(Object written, Object read) {
+            if (written instanceof Optional<?> one && read instanceof Optional<?> other) {
+                return lossIn(one.orElse(null), other.orElse(null));
+            } else if (written instanceof Collection<?> one && read instanceof Collection<?> other) {
+                return lossInElements(one, other);
+            } else if (written instanceof Map<?, ?> one && read instanceof Map<?, ?> other) {
+                return lossInEntries(one, other);
+            } else if (written.getClass().isArray() && read.getClass().isArray()) {
+                return lossInArray(written, read);
+            }
+            List<Field> kept = fields.computeIfAbsent(written.getClass(), JsonLosses.this::fieldsOf)
+                    .orElse(null);
+            if (kept == null) {
+                return null;
+            } else if (written.getClass() != read.getClass()) {
+                // Where an Object is declared, Jackson gives a map of the same properties.
+                return read instanceof Map<?, ?>
+                        ? null
+                        : " is a %s, and would be a %s"
+                                .formatted(
+                                        written.getClass().getName(),
+                                        read.getClass().getName());
+            } else if (isOfJava(written)) {
+                return written.getClass() == Object.class || written.equals(read) ? null : " would be another value";
+            }
+            for (Field field : kept) {
+                String loss = lossIn(valueOf(field, written), valueOf(field, read));
+                if (loss != null) {
+                    return "." + field.getName() + loss;
+                }
+            }
+            return null;
+        }
+
+        private @Nullable String lossInArray(Object written, Object read) {
+            if (Array.getLength(written) != Array.getLength(read)) {
+                return " would have another length";
+            }
+            String loss = null;
+            if (!Objects.deepEquals(written, read) || written instanceof Object[]) {
+                for (int i = 0; loss == null && i < Array.getLength(written); i++) {
+                    loss = lossIn(Array.get(written, i), Array.get(read, i));
+                }
+            }
+            return loss == null ? null : "[]" + loss;
+        }
+
+        private @Nullable String lossInElements(Collection<?> written, Collection<?> read) {
+            if (written.size() != read.size()) {
+                return " would have another size";
+            }
+            String loss = null;
+            if (written instanceof List<?> && read instanceof List<?>) {
+                Iterator<?> others = read.iterator();
+                for (Iterator<?> ones = written.iterator(); loss == null && ones.hasNext(); ) {
+                    loss = lossIn(ones.next(), others.next());
+                }
+            } else {
+                Map<Object, Object> equal = new HashMap<>();
+                read.forEach(element -> equal.put(element, element));
+                int searches = 0;
+                for (Iterator<?> ones = written.iterator(); loss == null && ones.hasNext(); ) {
+                    Object one = ones.next();
+                    if (equal.size() == read.size() && equal.containsKey(one)) {
+                        loss = lossIn(one, equal.get(one));
+                    } else if (searches++ < MOST_SEARCHES) {
+                        loss = lossUnlessAmong(one, read);
+                    }
+                }
+            }
+            return loss == null ? null : "[]" + loss;
+        }
+
+        private @Nullable String lossUnlessAmong(@Nullable Object written, Collection<?> read) {
+            String loss = null;
+            for (Object other : read) {
+                loss = lossIn(written, other);
+                if (loss == null) {
+                    break;
+                }
+            }
+            return loss;
+        }
+
+        private @Nullable String lossInEntries(Map<?, ?> written, Map<?, ?> read) {
+            // A sorted map could not be asked for a key of another class.
+            Map<?, ?> others = read instanceof HashMap<?, ?> ? read : new HashMap<>(read);
+            int filled = 0;
+            for (Map.Entry<?, ?> entry : written.entrySet()) {
+                filled += entry.getValue() == null || isEmpty(entry.getValue()) ? 0 : 1;
+                String loss = others.containsKey(entry.getKey())
+                        ? lossIn(entry.getValue(), others.get(entry.getKey()))
+                        : null;
+                if (loss != null) {
+                    return "[]" + loss;
+                }
+            }
+            return filled > others.size() ? " would have fewer entries" : null;
+        }
+    }
+
+    private Optional<List<Field>> fieldsOf(Class<?> type) {
+        try {
+            if (!JsonMembers.writesProperties(
+                    mapper.getSerializerProviderInstance().findValueSerializer(type))) {
+                return Optional.empty();
+            }
+        } catch (JsonMappingException | RuntimeException e) {
+            // Only a field's own serializer can have written it.
+            return Optional.empty();
+        }
+        DeserializationConfig config = mapper.getDeserializationConfig();
+        return Optional.of(JsonMembers.keptFields(config.introspect(mapper.constructType(type)), config).stream()
+                .map(AnnotatedField::getAnnotated)
+                .filter(Field::trySetAccessible)
+                .toList());
+    }
+
+    private static @Nullable Object valueOf(Field field, Object holder) {
+        try {
+            return field.get(holder);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static boolean isOfJava(Object value) {
+        return value.getClass().getName().startsWith("java.");
+    }
+
+    /** A mapper may have been told to leave these out. */
+    private static boolean isEmpty(Object value) {
+        return (value instanceof Collection<?> elements && elements.isEmpty())
+                || (value instanceof Map<?, ?> entries && entries.isEmpty())
+                || (value instanceof Optional<?> optional && optional.isEmpty())
+                || (value.getClass().isArray() && Array.getLength(value) == 0)
+                || "".equals(value);
+    }
+
+    private static boolean isSameNumber(Number written, Object read) {
+        try {
+            return written.equals(read)
+                    || written.toString().equals(read.toString())
+                    || new BigDecimal(written.toString()).compareTo(new BigDecimal(read.toString())) == 0;
+        } catch (NumberFormatException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tidewater.codecs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JsonLossesTest {
+    sealed interface Result {}
+
+    record Charge(long cents) implements Result {}
+
+    record Nothing() implements Result {}
+
+    static class Hidden {
+        long wh = 5;
+    }
+
+    static class Base {
+        public long wh;
+    }
+
+    static final class Bonus extends Base {
+        public long bonus = 1;
+    }
+
+    static final class Partly {
+        public long events;
+        long wh;
+
+        static Partly of(long wh) {
+            Partly partly = new Partly();
+            partly.wh = wh;
+            return partly;
+        }
+    }
+
+    static final class OnlyWritten {
+        OnlyWritten(int unused, int alsoUnused) {}
+
+        public long getWh() {
+            return 7;
+        }
+    }
+
+    record Holder(List<Partly> list, Set<Partly> set, Map<String, Partly> map, Partly[] array, Base base, Object any) {}
+
+    @Test
+    void aResultOfASealedInterfaceIsPublishedWithItsFields() {
+        JsonCodec<Result> codec = JsonCodec.of(Result.class);
+
+        assertThat(codec.encodeOutput(new Charge(100))).asString(UTF_8).isEqualTo("{\"cents\":100}");
+        assertThat(codec.encodeOutput(new Nothing())).asString(UTF_8).isEqualTo("{}");
+    }
+
+    @Test
+    void whatCannotBeReadBackIsPublishedButNotStored() {
+        assertThat(JsonCodec.of(OnlyWritten.class).encodeOutput(new OnlyWritten(1, 2)))
+                .asString(UTF_8)
+                .isEqualTo("{\"wh\":7}");
+        assertRefused(OnlyWritten.class, new OnlyWritten(1, 2), "could not be read back");
+        assertRefused(Result.class, new Charge(100), "could not be read back");
+    }
+
+    @Test
+    void anObjectWhoseFieldsAreAllHiddenIsNeitherPublishedNorStored() {
+        assertRefused(Hidden.class, new Hidden(), "sees none of the fields [wh]");
+        assertThatThrownBy(() -> JsonCodec.of(Object.class).encodeOutput(List.of(new Hidden())))
+                .hasMessageContaining("sees none of the fields [wh]");
+    }
+
+    @Test
+    void aSubclassDoesNotLoseItsFields() {
+        assertRefused(Base.class, new Bonus(), "would be a " + Base.class.getName());
+        assertThatThrownBy(() -> JsonCodec.of(Base.class).encodeOutput(new Bonus()))
+                .hasMessageContaining("would lack properties");
+        assertThat(JsonCodec.of(Base.class).encodeOutput(new Base() {}))
+                .asString(UTF_8)
+                .isEqualTo("{\"wh\":0}");
+    }
+
+    @Test
+    void aLossIsFoundWhereverItIs() {
+        Partly lossy = Partly.of(3);
+        record Days(BitSet seen) {}
+
+        assertRefused(Partly.class, lossy, "value.wh would be another number");
+        assertRefused(Holder.class, new Holder(List.of(lossy), null, null, null, null, null), ".list[].wh");
+        assertRefused(Holder.class, new Holder(null, Set.of(lossy), null, null, null, null), ".set[].wh");
+        assertRefused(Holder.class, new Holder(null, null, Map.of("a", lossy), null, null, null), ".map[].wh");
+        assertRefused(Holder.class, new Holder(null, null, null, new Partly[] {lossy}, null, null), ".array[].wh");
+        assertRefused(Holder.class, new Holder(null, null, null, null, new Bonus(), null), ".base is a");
+        assertRefused(
+                Holder.class,
+                new Holder(null, null, null, null, null, new BigDecimal("0.12345678901234567890")),
+                ".any would be another number");
+        assertRefused(Days.class, new Days(BitSet.valueOf(new long[] {5})), "cannot write");
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+    @JsonSubTypes(@JsonSubTypes.Type(Card.class))
+    interface Payment {}
+
+    record Card(long cents) implements Payment {}
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    static final class Sound {
+        public List<String> none = List.of();
+        public Map<String, Object> any = Map.of();
+        public Set<Base> meters = Set.of();
+        public JsonNode tree;
+        public Payment payment;
+        transient long cached;
+
+        @JsonIgnore
+        long ignored;
+
+        final Object lock = new Object();
+        private long underAnotherName;
+
+        public long getWh() {
+            return underAnotherName;
+        }
+
+        public void setWh(long wh) {
+            underAnotherName = wh;
+        }
+    }
+
+    @Test
+    void anotherFormOfTheSameValueIsNoLossAndItsBytesAreJacksons() throws Exception {
+        Sound sound = new Sound();
+        sound.any = Map.of("a", 5L, "b", 1.1f, "c", new UUID(1, 2), "d", new Charge(1), "e", Map.of(1, Double.NaN));
+        sound.meters = IntStream.range(0, 100)
+                .mapToObj(wh -> {
+                    Base meter = new Base();
+                    meter.wh = wh;
+                    return meter;
+                })
+                .collect(Collectors.toSet());
+        sound.tree = JsonNodeFactory.instance.objectNode().put("n", 5L);
+        sound.payment = new Card(3);
+        sound.cached = 1;
+        sound.ignored = 2;
+        sound.setWh(3);
+        ObjectMapper subclass = new ObjectMapper() {};
+
+        assertThat(JsonCodec.of(Sound.class, subclass).withUnsortedSets().encode(sound))
+                .isEqualTo(subclass.writeValueAsBytes(sound));
+        assertThat(JsonCodec.of(Payment.class).encodeOutput(new Card(3)))
+                .isEqualTo(JsonCodec.of(Payment.class).encode(new Card(3)));
+    }
+
+    @Test
+    void whatAnEarlierBuildStoredIsStillRead() {
+        assertThat(CodecChecks.decode(JsonCodec.of(Hidden.class), "{}".getBytes(UTF_8)))
+                .isNotNull();
+    }
+
+    /** Not as a bad record, since the fault is the job's. */
+    private static <T> void assertRefused(Class<T> type, T value, String why) {
+        assertThatThrownBy(() -> JsonCodec.of(type).encode(value))
+                .isExactlyInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(why);
+    }
+}

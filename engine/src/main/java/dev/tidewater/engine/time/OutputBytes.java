@@ -1,0 +1,20 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.Output;
+
+/** Encodes what a call emits. The job itself must be able to read what goes to another stage, but not what it publishes. */
+public final class OutputBytes {
+    private OutputBytes() {}
+
+    public static <K> byte[] ofKey(Output<K, ?> output, K key) {
+        return output.isInternal()
+                ? output.keyCodec().encode(key)
+                : output.keyCodec().encodeOutput(key);
+    }
+
+    public static <V> byte[] ofValue(Output<?, V> output, V value) {
+        return output.isInternal()
+                ? output.valueCodec().encode(value)
+                : output.valueCodec().encodeOutput(value);
+    }
+}
