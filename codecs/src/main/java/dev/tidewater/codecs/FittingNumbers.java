@@ -6,10 +6,14 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.IOException;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a number that is too large for its type, where Jackson would give infinity, or a byte of the other sign. */
 final class FittingNumbers extends JsonParserDelegate {
     private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity", "INF", "-INF");
+
+    /** So many fit a double. */
+    private static final int SAFE_DIGITS = 308;
 
     private boolean sawNotFinite;
 
@@ -17,16 +21,29 @@ final class FittingNumbers extends JsonParserDelegate {
         super(parser);
     }
 
-    /** Whether it has given a text that Jackson takes for a number, wherever one is wanted. */
+    /** Whether it has passed a token that Jackson could take for NaN or infinity, now or after it has set the token aside. */
     boolean sawNotFinite() {
         return sawNotFinite;
     }
 
     @Override
-    public String getText() throws IOException {
-        String text = super.getText();
-        sawNotFinite |= hasToken(JsonToken.VALUE_STRING) && text.length() < 32 && NOT_FINITE.contains(text.trim());
-        return text;
+    public @Nullable JsonToken nextToken() throws IOException {
+        JsonToken token = super.nextToken();
+        if (token == JsonToken.VALUE_STRING) {
+            sawNotFinite |=
+                    getTextLength() < 32 && NOT_FINITE.contains(getText().trim());
+        } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+            String text = getText();
+            boolean mayBeLarge = text.length() > SAFE_DIGITS || text.indexOf('e') >= 0 || text.indexOf('E') >= 0;
+            sawNotFinite |= mayBeLarge && Double.isInfinite(Double.parseDouble(text));
+        }
+        return token;
+    }
+
+    @Override
+    public @Nullable JsonToken nextValue() throws IOException {
+        JsonToken token = nextToken();
+        return token == JsonToken.FIELD_NAME ? nextToken() : token;
     }
 
     @Override

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -30,8 +29,12 @@ public final class JsonCodec<T> implements Codec<T> {
     private static final ObjectMapper STRICT = mapper().build();
     private static final byte[] NO_PROPERTIES = {'{', '}'};
 
+    /** How Jackson complains of the type when a field comes again after the constructor has been called. */
+    private static final String SET_AGAIN = "No fallback setter";
+
     private final Class<T> type;
     private final ObjectReader reader;
+    private final ObjectReader inputReader;
     private final ObjectWriter writer;
     private final ObjectMapper mapper;
     private final JsonLosses losses;
@@ -41,6 +44,7 @@ public final class JsonCodec<T> implements Codec<T> {
         this.type = type;
         this.mapper = mapper;
         this.reader = mapper.readerFor(type).with(withAnyNames(mapper));
+        this.inputReader = JsonInputs.checkedIn(mapper).readerFor(type);
         this.sortsSets = sortsSets;
         ObjectMapper writing = JsonEmptyObjects.refusedIn(mapper);
         this.writer = (sortsSets ? JsonSets.sortedIn(writing) : writing).writerFor(type);
@@ -110,8 +114,7 @@ public final class JsonCodec<T> implements Codec<T> {
             read = decode(bytes, 0, bytes.length);
         } catch (BadRecordException | IllegalStateException e) {
             requireReadableTokens(bytes);
-            Throwable why = e.getCause() == null ? e : e.getCause();
-            throw unfit("it could not be read back: " + why.getMessage(), e);
+            throw unfit("it could not be read back: " + e.getMessage(), e);
         }
         Optional<String> loss = losses.between(value, read);
         if (loss.isPresent()) {
@@ -186,26 +189,28 @@ public final class JsonCodec<T> implements Codec<T> {
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
-        return decode(bytes, offset, length, false);
+        return decode(reader, bytes, offset, length, false);
     }
 
     /** Refuses a quoted {@code "NaN"} or {@code "Infinity"} for a number, unless the mapper has {@code ALLOW_NON_NUMERIC_NUMBERS}. */
     @Override
     public T decodeInput(byte[] bytes, int offset, int length) {
-        return decode(
-                bytes, offset, length, !mapper.isEnabled(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS.mappedFeature()));
+        return decode(inputReader, bytes, offset, length, JsonInputs.onlyFinite(mapper));
     }
 
-    private T decode(byte[] bytes, int offset, int length, boolean onlyFinite) {
+    private T decode(ObjectReader with, byte[] bytes, int offset, int length, boolean onlyFinite) {
         T value;
         try (FittingNumbers parser = new FittingNumbers(reader.createParser(bytes, offset, length))) {
-            value = reader.readValue(parser);
+            value = with.readValue(parser);
             if (onlyFinite && parser.sawNotFinite() && holdsNotFinite(value)) {
                 throw bad("a number is NaN or infinite");
             }
         } catch (InvalidDefinitionException e) {
+            if (e.getOriginalMessage().startsWith(SET_AGAIN)) {
+                throw bad("a field is repeated");
+            }
             // The fault is the job's, and would send every record to the dead letters.
-            throw new IllegalStateException("Jackson cannot build a " + type.getName(), e);
+            throw new IllegalStateException("Jackson cannot build a " + type.getName() + ": " + reasonFor(e), e);
         } catch (JacksonException e) {
             throw bad(e.getOriginalMessage());
         } catch (IOException e) {

@@ -1,0 +1,181 @@
+package dev.tidewater.codecs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import dev.tidewater.api.BadRecordException;
+import java.math.BigDecimal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonInputsTest {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+    @JsonSubTypes({
+        @JsonSubTypes.Type(value = Reading.class, name = "r"),
+        @JsonSubTypes.Type(value = Plain.class, name = "p")
+    })
+    interface Event {}
+
+    record Reading(Double kwh, Float small, Byte flag, double[] many, Object any, BigDecimal exact, String note)
+            implements Event {}
+
+    static final class Plain implements Event {
+        @JsonAlias("energy")
+        public double kwh;
+
+        @JsonSetter(nulls = Nulls.SKIP)
+        public int version = 1;
+
+        public List<Event> parts;
+    }
+
+    static final class Place {
+        public int floor;
+    }
+
+    static final class Outer {
+        public long time;
+
+        @JsonUnwrapped(prefix = "at_")
+        public Place place;
+    }
+
+    @JsonDeserialize(builder = Built.Builder.class)
+    record Built(long wh) {
+        static final class Builder {
+            private long wh;
+
+            public Builder withWh(long given) {
+                wh = given;
+                return this;
+            }
+
+            public Built build() {
+                return new Built(wh);
+            }
+        }
+    }
+
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    static final class Hidden {
+        public String meter;
+        long wh;
+    }
+
+    record Renamed(@JsonAlias("energy") double kwh, String note) {}
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'kwh':'NaN'",
+                "'kwh':1e999",
+                "'small':1e39",
+                "'flag':200",
+                "'many':[1,'Infinity']",
+                "'any':[1e999]"
+            })
+    void aNumberIsCheckedWhereverTheTypeIsNamed(String field) {
+        assertBad(Event.class, "{" + field + ",'type':'r'}");
+        assertBad(Event.class, "{'type':'r'," + field + "}");
+    }
+
+    @Test
+    void whatOnlyLooksLikeSuchANumberIsTaken() {
+        Reading reading = (Reading) read(Event.class, "{'exact':1e999,'note':'NaN','kwh':1e3,'flag':-3,'type':'r'}");
+
+        assertThat(reading.exact()).isEqualByComparingTo("1e999");
+        assertThat(reading.kwh()).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type':'p'}",
+                "{'type':'p','KWH':5}",
+                "{'version':2,'type':'p'}",
+                "{'type':'p','other':{'kwh':5}}",
+                "{'type':'p','parts':[{'type':'p','kwh':5}]}",
+                "{'type':'p','kwh':5,'parts':[{'type':'p'}]}",
+                "{'type':'p','kwh':5,'energy':6}"
+            })
+    void aPlainClassNeedsEachPrimitiveOnce(String json) {
+        assertBad(Event.class, json);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type':'p','kwh':5}",
+                "{'energy':5,'type':'p'}",
+                "{'type':'p','other':{'a':[{}]},'more':[{'b':{}}],'kwh':5}",
+                "{'type':'p','parts':[{'type':'p','kwh':1},{'type':'r'},{'energy':1,'type':'p'}],'kwh':5}",
+                "{'parts':[{'kwh':1,'type':'p','x':{}}],'type':'p','kwh':5}"
+            })
+    void aPlainClassThatHasThemIsRead(String json) {
+        Plain plain = (Plain) read(Event.class, json);
+
+        assertThat(plain.kwh).isEqualTo(5);
+        assertThat(plain.version).isOne();
+    }
+
+    @Test
+    void thatHoldsForUnwrappedFieldsBuildersAndNamesInAnyCase() {
+        byte[] upper = "{\"FLOOR\":2}".getBytes(UTF_8);
+        JsonCodec<Place> anyCase = JsonCodec.of(
+                Place.class,
+                JsonCodec.mapper()
+                        .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
+                        .build());
+
+        assertThat(anyCase.decodeInput(upper, 0, upper.length).floor).isEqualTo(2);
+        assertThat(read(Outer.class, "{'at_floor':2,'time':1}").place.floor).isEqualTo(2);
+        assertThat(read(Built.class, "{'wh':2}").wh()).isEqualTo(2);
+        assertBad(Outer.class, "{'time':1}");
+        assertBad(Outer.class, "{'at_floor':2}");
+        assertBad(Built.class, "{}");
+    }
+
+    @Test
+    void storedStateMayStillLackAPrimitiveThatWasAddedLater() {
+        assertThat(CodecChecks.decode(JsonCodec.of(Place.class), "{}".getBytes(UTF_8)).floor)
+                .isZero();
+    }
+
+    @Test
+    void aFieldThatTheClassHidesIsTheJobsFault() {
+        assertThat(read(Hidden.class, "{'meter':'m'}").meter).isEqualTo("m");
+        assertThatThrownBy(() -> read(Hidden.class, "{'meter':'m','wh':5}"))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("cannot see that field");
+    }
+
+    @Test
+    void aFieldThatComesAgainUnderItsAliasIsABadRecord() {
+        assertThat(read(Renamed.class, "{'energy':1}").kwh()).isOne();
+        assertBad(Renamed.class, "{'note':''}");
+        assertBad(Renamed.class, "{'kwh':null}");
+        assertBad(Renamed.class, "{'note':'','kwh':1,'energy':1}");
+        assertBad(Renamed.class, "{'kwh':1,'energy':2,'note':''}");
+    }
+
+    private static <T> T read(Class<T> type, String json) {
+        byte[] bytes = json.replace('\'', '"').getBytes(UTF_8);
+        return JsonCodec.of(type).decodeInput(bytes, 0, bytes.length);
+    }
+
+    private static void assertBad(Class<?> type, String json) {
+        assertThatThrownBy(() -> read(type, json)).isInstanceOf(BadRecordException.class);
+    }
+}
