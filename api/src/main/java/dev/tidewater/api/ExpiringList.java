@@ -2,12 +2,14 @@ package dev.tidewater.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** A list whose elements each have a time to live. Its size is found by reading it. */
 record ExpiringList<T>(DueQueue<T> queue, ListWalks walks) implements ListState<T>, Expiry.Handle {
     @Override
     public void add(T value) {
+        Objects.requireNonNull(value, "a list in state cannot hold null");
         queue.add(queue.lease().endMillis(), value);
     }
 

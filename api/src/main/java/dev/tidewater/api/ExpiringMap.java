@@ -2,6 +2,7 @@ package dev.tidewater.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, Codec<V> codec, DueQueue
     @Override
     public void put(K key, V value) {
         Stamped<V> stored = cells.get(key);
+        Objects.requireNonNull(value, "a map in state cannot hold null");
         Stamped<V> renewed = lease.renew(stored, value);
         cells.put(key, stored == null ? renewed.movedTo(queue.add(renewed.endMillis(), key)) : renewed);
     }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class JsonCodec<T> implements Codec<T> {
     private static final ObjectMapper STRICT = mapper().build();
     private static final byte[] NO_PROPERTIES = {'{', '}'};
+    private static final byte[] NULL = {'n', 'u', 'l', 'l'};
 
     /** How Jackson complains of the type when a field comes again after the constructor has been called. */
     private static final String SET_AGAIN = "No fallback setter";
@@ -147,14 +148,19 @@ public final class JsonCodec<T> implements Codec<T> {
     }
 
     private byte[] write(ObjectWriter with, T value) {
+        byte[] bytes;
         try {
-            return with.writeValueAsBytes(value);
+            bytes = with.writeValueAsBytes(value);
         } catch (IOException e) {
             if (e instanceof StreamConstraintsException || e.getCause() instanceof StreamConstraintsException) {
                 throw bad("it is nested too deeply");
             }
             throw unfit(reasonFor(e), e);
         }
+        if (Arrays.equals(bytes, NULL)) {
+            throw unfit("it is null", null);
+        }
+        return bytes;
     }
 
     /** Whether Jackson takes the properties of the declared type, whatever the value's class is. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.api.BadRecordException;
 import java.math.BigDecimal;
@@ -126,6 +127,16 @@ class JsonCodecTest {
                 .isInstanceOf(BadRecordException.class);
         assertThatThrownBy(() -> codec.encode(new Order(5, List.of(new Line("x".repeat(20_000_001), 1)), Map.of())))
                 .isInstanceOf(BadRecordException.class);
+    }
+
+    @Test
+    void writesNoNull() {
+        record Wrapper(@JsonValue String text) {}
+
+        assertThatThrownBy(() -> codec.encode(null)).isExactlyInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> codec.encodeOutput(null)).isExactlyInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> JsonCodec.of(Wrapper.class).encodeOutput(new Wrapper(null)))
+                .hasMessageContaining("it is null");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
 
     @Override
     public void put(K key, V value) {
+        Objects.requireNonNull(value, "a map or a list in state cannot hold null");
         access.put(nameOf(key), valueCodec.encode(value));
     }
 

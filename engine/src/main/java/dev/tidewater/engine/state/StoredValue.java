@@ -2,6 +2,7 @@ package dev.tidewater.engine.state;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.ValueState;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A value is the one cell whose sub-key is empty. */
@@ -13,6 +14,7 @@ record StoredValue<T>(StateAccess access, byte[] name, Codec<T> codec) implement
 
     @Override
     public void set(T value) {
+        Objects.requireNonNull(value, "state cannot be set to null; clear() it instead");
         access.set(name, codec, value);
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.Output;
+import java.util.Objects;
 
 /** Encodes what a call emits. The job itself must be able to read what goes to another stage, but not what it publishes. */
 public final class OutputBytes {
@@ -14,7 +15,7 @@ public final class OutputBytes {
 
     public static <V> byte[] ofValue(Output<?, V> output, V value) {
         return output.isInternal()
-                ? output.valueCodec().encode(value)
+                ? output.valueCodec().encode(Objects.requireNonNull(value, "null cannot be sent to another stage"))
                 : output.valueCodec().encodeOutput(value);
     }
 }
