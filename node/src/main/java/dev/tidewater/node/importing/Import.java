@@ -16,6 +16,7 @@ import dev.tidewater.engine.savepoint.RunSorter;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.schema.UndeclaredStates;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +42,11 @@ public final class Import {
 
         /** Throws {@link ProblemException} if what it gave, though good, is not all that there should be. */
         default void requireWhole() {}
+
+        /** The code that wrote what it has given, oldest first, if it knows. */
+        default List<JobSchema> writers() {
+            return List.of();
+        }
 
         /** Says that something was given at two origins. */
         String describeRepeat(StageLayout stage, byte[] key, long firstOrigin, long secondOrigin);
@@ -184,6 +190,8 @@ public final class Import {
     }
 
     private Savepoint finish(Source source, StartPositions start) {
+        List<JobSchema> schemas =
+                EarlierWriters.with(Code.of(plan.job(), "", List.of()).schema(), source.writers(), stages.values());
         List<Savepoint.Input> inputs =
                 stages.values().stream().map(start::inputOf).toList();
         Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
@@ -215,7 +223,7 @@ public final class Import {
                 plan.label(),
                 System.currentTimeMillis(),
                 inputs,
-                List.of(Code.of(plan.job(), "", List.of()).schema()),
+                schemas,
                 parts.values().stream().flatMap(List::stream).toList());
     }
 

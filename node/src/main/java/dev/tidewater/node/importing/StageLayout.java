@@ -56,6 +56,7 @@ public final class StageLayout {
     }
 
     private final Set<String> takenAsBytes = new ConcurrentSkipListSet<>();
+    private final Set<String> withKeptBytes = new ConcurrentSkipListSet<>();
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
     private final int firstPartition;
@@ -131,6 +132,17 @@ public final class StageLayout {
     /** The names that have been {@linkplain #undeclared asked for}. */
     Set<String> takenAsBytes() {
         return takenAsBytes;
+    }
+
+    /** Notes that a cell of a declared state goes in as the bytes that were given, and was not rebuilt from its fields. */
+    public void noteKeptBytes(String name) {
+        withKeptBytes.add(name);
+    }
+
+    boolean keepsBytesOf(String storedName) {
+        return StoredState.of(stage).entrySet().stream()
+                .anyMatch(
+                        state -> state.getValue().name().equals(storedName) && withKeptBytes.contains(state.getKey()));
     }
 
     public void requireCanFire(Timer timer) {

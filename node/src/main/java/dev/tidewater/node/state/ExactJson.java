@@ -92,6 +92,12 @@ final class ExactJson {
         }
     }
 
+    /** Whether what {@link #read} returned stood in the line as bytes. */
+    static boolean wereGiven(Map<?, ?> line, String field, byte[] read) {
+        return JsonBinder.bytesOf(line.get(field)).isPresent()
+                || Base64.getEncoder().encodeToString(read).equals(line.get(field + BYTES));
+    }
+
     private boolean comesBack(byte[] shown, byte[] bytes) {
         try {
             Object json = JsonTree.parse(shown, 0, shown.length);
@@ -100,7 +106,8 @@ final class ExactJson {
             return Arrays.equals(bytes, encode(json, type, isStoredAsJson));
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
-            isLossy = true;
+            // JSON of an earlier layout says nothing about the next value.
+            isLossy = !codec.format().equals("json");
             return false;
         }
     }
@@ -112,7 +119,9 @@ final class ExactJson {
             return raw.get();
         }
         if (codec.format().equals("json")) {
-            return codec.encode(decode(JsonTree.toBytes(json)));
+            byte[] bytes = codec.encode(decode(JsonTree.toBytes(json)));
+            JsonTree.requireSameFields(json, JsonTree.parse(bytes, 0, bytes.length));
+            return bytes;
         }
         try {
             Type known = as.orElseThrow(() ->

@@ -24,6 +24,7 @@ import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.wire.WireFormat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Export {
     static final int FORMAT = 1;
+    static final WireFormat<JobSchema> WRITER = new WireFormat<>(JobSchema.class, 1);
 
     private final Savepoint savepoint;
     private final Optional<Job> job;
@@ -91,6 +93,11 @@ final class Export {
         out.writeStringField(
                 "taken", Instant.ofEpochMilli(savepoint.takenMillis()).toString());
         out.writeBooleanField("decoded", job.isPresent());
+        out.writeArrayFieldStart("writers");
+        for (JobSchema writer : savepoint.writers()) {
+            out.writeBinary(WRITER.encode(writer));
+        }
+        out.writeEndArray();
         end();
         for (Checkpoint part : savepoint.parts()) {
             Savepoint.Place place = savepoint.placeOf(part);

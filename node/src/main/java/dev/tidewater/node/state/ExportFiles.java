@@ -8,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.node.importing.Cell;
 import dev.tidewater.node.importing.Import;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.GZIPInputStream;
@@ -53,6 +56,10 @@ public final class ExportFiles implements Import.Source {
     private final AtomicInteger unendedExports = new AtomicInteger();
     private final LongAdder cells = new LongAdder();
     private final Queue<Long> announcedCells = new ConcurrentLinkedQueue<>();
+
+    /** By the origin of their export's first line, so that all shards have them in one order. */
+    private final Map<Long, List<JobSchema>> writers = new ConcurrentSkipListMap<>();
+
     private @Nullable ExportedRanges ranges;
 
     /** Whether some cell has the offset that an export gives each. An import has no other use for it. */
@@ -111,6 +118,11 @@ public final class ExportFiles implements Import.Source {
                     "the files have %d cells, but the export's \"end\" line counts %d, so check that no file is missing. If you have added or removed lines, correct \"cells\" there"
                             .formatted(cells.sum(), announced));
         }
+    }
+
+    @Override
+    public List<JobSchema> writers() {
+        return writers.values().stream().flatMap(List::stream).toList();
     }
 
     @Override
@@ -182,7 +194,7 @@ public final class ExportFiles implements Import.Source {
     private Optional<Placed> read(ExportLine line, long origin, Import into) {
         String type = line.text("type");
         switch (type) {
-            case "savepoint" -> readHeader(line);
+            case "savepoint" -> readHeader(line, origin);
             case "end" -> {
                 unendedExports.decrementAndGet();
                 announcedCells.add(line.number("cells"));
@@ -214,7 +226,7 @@ public final class ExportFiles implements Import.Source {
         return Optional.empty();
     }
 
-    private void readHeader(ExportLine line) {
+    private void readHeader(ExportLine line, long origin) {
         if (line.number("format") != Export.FORMAT) {
             throw new IllegalArgumentException("the export has format " + line.number("format")
                     + ", but this build reads format " + Export.FORMAT);
@@ -223,7 +235,18 @@ public final class ExportFiles implements Import.Source {
             throw new IllegalArgumentException(
                     "the export was made without its job's code; export it again with --jar or --job");
         }
+        if (line.fields().get("writers") instanceof List<?> listed) {
+            writers.put(origin, listed.stream().map(ExportFiles::writerOf).toList());
+        }
         unendedExports.incrementAndGet();
+    }
+
+    private static JobSchema writerOf(@Nullable Object text) {
+        try {
+            return Export.WRITER.decode(Base64.getDecoder().decode(String.valueOf(text)));
+        } catch (RuntimeException e) {
+            throw new IllegalArgumentException("its \"writers\" are damaged: " + e.getMessage(), e);
+        }
     }
 
     /** The timers that delete expired state are set afresh, for the state that is really there. */
@@ -271,13 +294,13 @@ public final class ExportFiles implements Import.Source {
             case ListSpec<?> _ -> positionOf(line);
             default -> WHOLE;
         };
-        return Optional.of(Cell.of(
-                key,
-                state,
-                subKey,
-                bytesOf(line, "value", state.valueCodec()),
-                line.optionalNumber("expires"),
-                origin));
+        byte[] bytes = bytesOf(line, "value", state.valueCodec());
+        if (!isRaw
+                && (ExactJson.wereGiven(line.fields(), "value", bytes)
+                        || ExactJson.wereGiven(line.fields(), "at", subKey))) {
+            stage.noteKeptBytes(name);
+        }
+        return Optional.of(Cell.of(key, state, subKey, bytes, line.optionalNumber("expires"), origin));
     }
 
     private static byte[] positionOf(ExportLine line) {

@@ -10,6 +10,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** JSON as maps, lists, strings, booleans, nulls and {@link Digits}, which compare as the text does but for spacing and the order of fields. */
@@ -41,6 +44,44 @@ final class JsonTree {
             write(out, tree);
         }
         return bytes.toByteArray();
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} if a codec that read one tree and wrote the other has dropped a field or made one up.
+     * It may spell a value in its own way, sort a set, and leave out a null.
+     */
+    static void requireSameFields(@Nullable Object given, @Nullable Object written) {
+        if (Objects.equals(given, written)) {
+            return;
+        }
+        findExcess(given, written, false).ifPresent(path -> {
+            throw new IllegalArgumentException(
+                    "it would lose " + path + ", so correct or remove that; a set takes each element once");
+        });
+        findExcess(written, given, true).ifPresent(path -> {
+            throw new IllegalArgumentException("it lacks " + path + ", so give that, if only as null");
+        });
+    }
+
+    /** A path that one tree has more often than the other. All the elements of an array have one path. */
+    private static Optional<String> findExcess(@Nullable Object tree, @Nullable Object other, boolean withNulls) {
+        Map<String, Integer> counts = new LinkedHashMap<>();
+        forEachPath(tree, "", withNulls, path -> counts.merge(path, 1, Integer::sum));
+        forEachPath(other, "", withNulls, path -> counts.merge(path, -1, Integer::sum));
+        return counts.keySet().stream()
+                .filter(path -> counts.getOrDefault(path, 0) > 0)
+                .findFirst();
+    }
+
+    private static void forEachPath(@Nullable Object tree, String path, boolean withNulls, Consumer<String> action) {
+        if (tree != null || withNulls) {
+            action.accept(path);
+        }
+        if (tree instanceof Map<?, ?> fields) {
+            fields.forEach((name, value) -> forEachPath(value, path + "." + name, withNulls, action));
+        } else if (tree instanceof List<?> items) {
+            items.forEach(item -> forEachPath(item, path + "[]", withNulls, action));
+        }
     }
 
     private static @Nullable Object read(JsonParser in) throws IOException {

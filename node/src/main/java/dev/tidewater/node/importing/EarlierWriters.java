@@ -1,0 +1,113 @@
+package dev.tidewater.node.importing;
+
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.schema.JobSchema.StageSchema;
+import dev.tidewater.engine.schema.JobSchema.StateSchema;
+import dev.tidewater.node.problem.ProblemException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * What an imported savepoint keeps of the schemas that wrote an export, so that later code is held to them as it would be by the
+ * exported savepoint. An import may also change a job's layout, so this goes state by state. A state that the importing code could
+ * not have taken over starts afresh, but only if all its cells were rebuilt from their fields and nothing of it was given up.
+ */
+final class EarlierWriters {
+    private record Place(String stage, String state) {}
+
+    private EarlierWriters() {}
+
+    /**
+     * Oldest first, and ending with the importing code.
+     *
+     * @throws ProblemException if that code would erase, misread or revive what is imported
+     */
+    static List<JobSchema> with(JobSchema importing, List<JobSchema> exported, Collection<StageLayout> stages) {
+        List<String> abandoned = exported.stream()
+                .flatMap(writer -> writer.abandoned().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        JobSchema own = new JobSchema(importing.stages(), abandoned, true).withPrints(importing.prints());
+        Set<Place> kept = new HashSet<>();
+        for (StageLayout stage : stages) {
+            for (String state : statesOf(exported, stage.stage().name())) {
+                Place place = new Place(stage.stage().name(), state);
+                boolean isDeclared = statesOf(List.of(own), place.stage()).contains(state);
+                if (!isDeclared && !abandoned.contains(state)) {
+                    continue;
+                }
+                Optional<String> obstacle = obstacle(
+                        own, laidOutAs(own, exported, (ofStage, name) -> place.equals(new Place(ofStage, name))));
+                if (obstacle.isEmpty()) {
+                    kept.add(place);
+                } else if (stage.keepsBytesOf(state)
+                        || abandoned.stream().anyMatch(name -> name.equals(state) || name.startsWith(state + "."))) {
+                    throw refusal(obstacle.get());
+                }
+            }
+        }
+        List<JobSchema> writers = laidOutAs(own, exported, (stage, state) -> kept.contains(new Place(stage, state)));
+        Optional<String> obstacle = obstacle(own, writers);
+        if (obstacle.isPresent()) {
+            throw refusal(obstacle.get());
+        }
+        return Stream.concat(writers.stream().filter(writer -> !writer.equals(own)), Stream.of(own))
+                .toList();
+    }
+
+    /** An import has no --same-fields, so what an earlier release did not describe is not held against it. */
+    private static Optional<String> obstacle(JobSchema own, List<JobSchema> writers) {
+        List<String> all = own.stageNames().stream()
+                .flatMap(stage -> statesOf(List.of(own), stage).stream())
+                .toList();
+        return Compatibility.ofState(own.withSameFields(all), writers);
+    }
+
+    /** The writers with the importing code's stages, and of their own states only some. */
+    private static List<JobSchema> laidOutAs(
+            JobSchema own, List<JobSchema> writers, BiPredicate<String, String> keeps) {
+        List<JobSchema> laidOut = new ArrayList<>();
+        for (JobSchema writer : writers) {
+            List<StageSchema> stages = own.stages().stream()
+                    .map(stage -> new StageSchema(
+                            stage.name(),
+                            stage.wiring(),
+                            stage.keyFormat(),
+                            stage.records(),
+                            statesOf(writer, stage.name())
+                                    .filter(state -> keeps.test(stage.name(), state.name()))
+                                    .toList(),
+                            stage.keyFields(),
+                            stage.sides()))
+                    .toList();
+            laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields()).withPrints(own.prints()));
+        }
+        return laidOut.stream().distinct().toList();
+    }
+
+    private static List<String> statesOf(List<JobSchema> writers, String stage) {
+        return writers.stream()
+                .flatMap(writer -> statesOf(writer, stage))
+                .map(StateSchema::name)
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<StateSchema> statesOf(JobSchema writer, String stage) {
+        return writer.stages().stream().filter(it -> it.name().equals(stage)).flatMap(it -> it.states().stream());
+    }
+
+    private static ProblemException refusal(String obstacle) {
+        return new ProblemException("this code cannot take over the exported state: " + obstacle
+                + ". Import with the exported job's own code, and change it when the job starts. If you have rewritten every such"
+                + " value for this code, remove \"writers\" from the export's first line");
+    }
+}

@@ -1,0 +1,184 @@
+package dev.tidewater.node.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.adapters.disk.LocalDisk;
+import dev.tidewater.adapters.snapshots.OpenStore;
+import dev.tidewater.adapters.snapshots.Stores;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.codecs.JsonCodec;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.node.importing.Import;
+import dev.tidewater.node.importing.ImportedShards;
+import dev.tidewater.node.importing.StartPositions;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An import loses no field, and brings none back, that an upgrade would not. */
+class ImportedFieldsTest {
+    record Line(String item, Double price) {}
+
+    record Order(Set<Line> lines) {}
+
+    record Bill(long events, BigDecimal amount) {}
+
+    record Renamed(long events, BigDecimal total) {}
+
+    record Plain(long events) {}
+
+    private static final String BILL = "{'events':3,'amount':300}";
+
+    @TempDir
+    Path directory;
+
+    private OpenStore store;
+    private int imports;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = Stores.open(directory.resolve("store").toString());
+    }
+
+    @AfterEach
+    void close() {
+        store.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'lines':[{'item':'a','prize':1}]}                        | it would lose .lines[].prize
+            {'lines':[{'item':'a','price':1},{'item':'b'}]}           | it lacks .lines[].price
+            {'lines':[{'item':'a','price':1},{'item':'a','price':1}]} | it would lose .lines[]
+            {'line':null}                                             | it lacks .lines
+            """)
+    void jsonMustHaveExactlyItsFields(String value, String reason) {
+        assertThatThrownBy(() -> write(keeping(JsonCodec.of(Order.class)), cell(value)))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContainingAll(":1: ", reason);
+    }
+
+    @Test
+    void itMayHaveThemInAnyOrderAndSpelling() throws IOException {
+        Job job = keeping(JsonCodec.of(Order.class));
+
+        Savepoint made = write(job, cell("{'lines':[{'price':1,'item':'b'},{'item':'a','price':null}]}"));
+
+        assertThat(export(made, job)).contains("{\"item\":\"b\",\"price\":1.0}");
+    }
+
+    @Test
+    void aRenamedFieldIsRefusedUnlessTheExportIsEditedToo() throws IOException {
+        Job old = keeping(JsonCodec.of(Bill.class));
+        Job renamed = keeping(JsonCodec.of(Renamed.class));
+        String export = export(write(old, cell(BILL)), old);
+
+        assertThatThrownBy(() -> write(renamed, export)).hasMessageContaining("it would lose .amount");
+        Savepoint edited = write(renamed, export.replace("\"amount\"", "\"total\""));
+        assertThat(obstacle(renamed, edited)).isEmpty();
+        assertThat(export(edited, renamed)).contains("\"total\":300");
+    }
+
+    @Test
+    void bytesThatTheCodeWouldPartlyEraseAreRefusedWithAnyCodec() throws IOException {
+        for (boolean isJson : List.of(true, false)) {
+            Job renamed = keeping(isJson ? JsonCodec.of(Renamed.class) : Codecs.record(Renamed.class));
+            Job old = keeping(isJson ? JsonCodec.of(Bill.class) : Codecs.record(Bill.class));
+            String export = export(write(old, cell(BILL)), renamed);
+
+            assertThatThrownBy(() -> write(renamed, export))
+                    .isInstanceOf(ProblemException.class)
+                    .hasMessageContaining("lacks the stored field bill.amount");
+        }
+    }
+
+    @Test
+    void anAbandonedFieldStaysAbandoned() throws IOException {
+        Job old = keeping(JsonCodec.of(Bill.class));
+        Job plain = keeping(JsonCodec.of(Plain.class));
+        Savepoint upgraded = upgraded(write(old, cell(BILL)), plain, "bill.amount");
+
+        Savepoint again = write(plain, export(write(plain, export(upgraded, plain)), plain));
+
+        assertThat(obstacle(plain, again)).isEmpty();
+        assertThat(obstacle(old, again).orElseThrow()).contains("was given up");
+        assertThatThrownBy(() -> write(old, export(upgraded, old))).hasMessageContaining("was given up");
+    }
+
+    @Test
+    void anAbandonedStateStaysAbandoned() throws IOException {
+        Job old = keeping(Codecs.LONG);
+        Job without = Job.reading("in", Codecs.STRING, Codecs.STRING).process((_, _, _) -> {});
+        String export = export(upgraded(write(old, cell("7")), without, "bill"), without);
+
+        Savepoint again = write(without, export);
+
+        assertThat(obstacle(without, again, "bill")).isEmpty();
+        assertThat(obstacle(old, again).orElseThrow()).contains("was given up");
+        assertThatThrownBy(() -> write(old, export)).hasMessageContaining("was given up");
+    }
+
+    private static Job keeping(Codec<?> codec) {
+        return Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .keeping(new ValueSpec<>("bill", codec))
+                .process((_, _, _) -> {});
+    }
+
+    private static String cell(String value) {
+        return ("{'type':'value','stage':'in','key':'ann','state':'bill','value':" + value + "}").replace('\'', '"');
+    }
+
+    private static Optional<String> obstacle(Job job, Savepoint savepoint, String... abandoned) {
+        return Compatibility.ofState(JobSchema.of(job, List.of(abandoned)), savepoint.writers());
+    }
+
+    /** As if other code had been at work since, and had written none of these cells. */
+    private static Savepoint upgraded(Savepoint saved, Job job, String abandoned) {
+        List<JobSchema> writers = Stream.concat(
+                        saved.writers().stream(), Stream.of(JobSchema.of(job, List.of(abandoned))))
+                .toList();
+        return new Savepoint(saved.id(), saved.job(), "", 0, saved.inputs(), writers, saved.parts());
+    }
+
+    private Savepoint write(Job job, String lines, String... undeclared) throws IOException {
+        SavepointId id = new SavepointId("import" + imports++);
+        Path file = Files.writeString(directory.resolve(id.text()), lines);
+        try (LocalDisk disk = new LocalDisk(Files.createTempDirectory(directory, "scratch"))) {
+            Import.writeShard(
+                    new Import.Plan(id, "test", job, "", List.of(1), 0, 1, 1, 200 << 10),
+                    new ExportFiles(List.of(file), Set.of(undeclared)),
+                    new StartPositions.AtOffsets(Map.of("in", Map.of(0, 0L)), Map.of(), Long.MIN_VALUE),
+                    disk,
+                    store);
+        }
+        return new ImportedShards(store, id).publish();
+    }
+
+    private String export(Savepoint savepoint, Job job) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        Export.write(savepoint, store, Optional.of(job), out);
+        return out.toString(UTF_8);
+    }
+}
