@@ -211,6 +211,10 @@ final class Export {
             }
         } else {
             out.writeStringField("state", state.name());
+            if (state.spec() == null && expiring.containsKey(state.name())) {
+                // These cells are from before the name was given a time to live.
+                out.writeBooleanField("abandoned", true);
+            }
             if (isEntry) {
                 writeField(
                         "at",

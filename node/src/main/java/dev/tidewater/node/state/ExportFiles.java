@@ -271,7 +271,13 @@ public final class ExportFiles implements Import.Source {
     private Optional<Cell> readState(StageLayout stage, byte[] key, boolean isEntry, ExportLine line, long origin) {
         String name = line.text("state");
         Object value = line.fields().get("value");
-        boolean isRaw = !stage.declares(name) && JsonBinder.bytesOf(value).isPresent();
+        boolean isAbandoned = Objects.equals(line.fields().get("abandoned"), true);
+        if (isAbandoned && !undeclared.contains(name)) {
+            throw new IllegalArgumentException("this cell of '" + name + "' was abandoned. Give --undeclared-state "
+                    + name + " to keep it unread, or remove the line");
+        }
+        boolean isRaw = isAbandoned
+                || (!stage.declares(name) && JsonBinder.bytesOf(value).isPresent());
         StageLayout.State state = isRaw ? stage.undeclared(name) : stage.state(name);
         if (isRaw && !stage.declared().isEmpty() && !undeclared.contains(name)) {
             throw new IllegalArgumentException(

@@ -10,6 +10,7 @@ import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.engine.savepoint.Savepoint;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -138,6 +140,27 @@ class ImportedFieldsTest {
         assertThat(obstacle(without, again, "bill")).isEmpty();
         assertThat(obstacle(old, again).orElseThrow()).contains("was given up");
         assertThatThrownBy(() -> write(old, export)).hasMessageContaining("was given up");
+    }
+
+    @Test
+    void cellsFromBeforeATimeToLiveStayApartFromTheLiveOnes() throws IOException {
+        Job expiring = Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .expiring(new ValueSpec<>("bill", Codecs.LONG), Ttl.inProcessingTime(Duration.ofHours(1)))
+                .process((_, _, _) -> {});
+        Job plain = Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .keeping(new ValueSpec<>("bill", Codecs.LONG))
+                .onTimer((_, _, _) -> {})
+                .process((_, _, _) -> {});
+        String export = export(upgraded(write(plain, cell("7")), expiring, "bill"), expiring)
+                        .replace("\"cells\":1", "\"cells\":2")
+                + cell("8,'expires':9");
+
+        Savepoint again = write(expiring, export, "bill");
+
+        assertThat(export(again, expiring))
+                .contains("\"bill\",\"abandoned\":true,\"value\":{\"base64\"", "\"bill\",\"value\":8,\"expires\":9");
+        assertThat(obstacle(expiring, again, "bill")).isEmpty();
+        assertThatThrownBy(() -> write(expiring, export)).hasMessageContaining("was abandoned");
     }
 
     private static Job keeping(Codec<?> codec) {
