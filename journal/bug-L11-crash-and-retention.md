@@ -15,11 +15,21 @@ takes no more records, publishes what it has, and commits once more to say so, w
 What is left cannot be fixed, and the job blocks rather than guess. Take a commit with one result for a partition that another worker also writes, and let every node lose power just after the commit counts.
 In the first run this worker's batch was written, at offset 7, and the other's was not. In the second the other's was written there, and this one's was not. Two days later retention has emptied the partition and the broker has forgotten both producers.
 The journal, the store and every answer of the broker are then the same in both runs. Sending the result again is wrong in the first, and leaving it out is wrong in the second. Recording each acknowledgement only moves the gap, since the power can fail before that record too.
-Only a write to the output and the journal in one step, as by Kafka's transactions, would tell the runs apart.
+
+### Transactions were tried
+A prototype, `TransactionalPublisher`, wrote each batch and a marker for it in one Kafka transaction, on three real brokers of Kafka 4. The marker outlives a wiped output, and says whether the batch was committed.
+That settles this bug for readers with `read_committed`. It does not for those with `read_uncommitted`, which is the Java consumer's default, and who are promised each result once too.
+
+Let the power fail while the transaction is open. In the first run its batch was written, at offset 7, and such a reader has seen it. In the second another worker's was written there instead.
+Kafka aborts the transaction after its timeout, by default 15 minutes at most, so there is no marker in either run. Once retention has emptied the partition, the runs look the same again.
+
+Transactions would also make every shorter outage beyond that timeout worse. Today the job gets through it exactly. With an aborted batch in the log, one kind of reader lacks the result unless it is sent again, and the other then has it twice.
+[K23](bug-K23-wiped-topic-and-a-late-batch.md#transactions-were-tried) has the other costs. The expiry of a transactional id was not run, since the marker does not depend on it.
 
 ## Test
 `OutputOutagesTest.aJobThatWasKilledUnderLoadGoesOnAlthoughRetentionHasEmptiedItsOutput` is expected to fail. Its control, in which the output keeps its records, passes.
 `aWorkerThatIsStoppedUnderLoadWithNoControllerLeavesNoResultInDoubt` covers SIGTERM, and `LocalClusterIT` checks that `down` asks its workers to stop.
+`ProducerStateIT.PublishingInTransactions` is the experiment with transactions.
 
 ## Attacked
 The first reproduction still blocked with SIGTERM, which is fixed as [H5](bug-H5-controller-stopped-right-after-its-workers.md). Without `quit`, the test of SIGTERM with no controller fails.
@@ -28,4 +38,4 @@ The argument about a power cut holds. Counting the deleted offsets would settle 
 
 A second reader agrees, for outputs that are published without transactions. Publishing before the commit would show readers results that never count. A record of the job's own beside each batch does not help, since Kafka writes
 the partitions of one request separately, and one inside the output is deleted with the batch. The two runs need two writers of one partition, or a foreign one, and the job cannot rule out the latter.
-So "cannot be fixed" means without transactions. Nobody has tried those.
+Transactions have since been tried, as told above.

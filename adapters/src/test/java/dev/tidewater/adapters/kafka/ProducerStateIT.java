@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.checkpoint.Checkpoint;
@@ -24,6 +25,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,13 +35,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,7 +60,11 @@ class ProducerStateIT {
 
     @BeforeAll
     static void startKafka(@TempDir Path directory) throws IOException {
-        kafka = new KafkaFixture(directory, 3, "log.cleaner.backoff.ms=100");
+        kafka = new KafkaFixture(
+                directory,
+                3,
+                "log.cleaner.backoff.ms=100",
+                "transaction.abort.timed.out.transaction.cleanup.interval.ms=200");
     }
 
     @AfterAll
@@ -160,6 +172,137 @@ class ProducerStateIT {
                 assertThat(found.end().offset())
                         .isLessThanOrEqualTo(found.lastSequence().orElse(-1) + 1);
             }
+        }
+    }
+
+    /** What Kafka's transactions would do for the open bugs L11 and K23, whose pages in the journal draw the conclusion. */
+    @Nested
+    class PublishingInTransactions {
+        private static final Duration LONGEST_TIMEOUT = Duration.ofMinutes(15);
+        private static final String PLAIN = "read_uncommitted";
+        private static final String COMMITTED = "read_committed";
+
+        private String term;
+        private String output;
+        private String markers;
+
+        @BeforeEach
+        void createTopics(TestInfo test) throws Exception {
+            assumeFalse(BrokerProcess.isKafka39(), "the prototype speaks the transaction protocol of Kafka 4");
+            term = test.getTestMethod().orElseThrow().getName();
+            output = create(term + "-output", List.of(1), Map.of()).topic();
+            markers = create(term + "-markers", List.of(3), Map.of()).topic();
+        }
+
+        @Test
+        void theMarkerOutlivesItsBatchAndALateCopyIsRefusedByAWipedPartition() throws Exception {
+            TransactionalPublisher worker = begin(LONGEST_TIMEOUT);
+            publishWhole(begin(LONGEST_TIMEOUT));
+            assertThat(read(output, COMMITTED, 2)).containsExactly("result");
+
+            wipe(2);
+
+            assertThat(read(markers, COMMITTED, 2)).containsExactly("published");
+            assertThat(worker.send(output, "result")).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+        }
+
+        @Test
+        void aFinisherThatAbortsAndSendsAgainShowsAPlainReaderTheResultTwice() {
+            assertThat(begin(LONGEST_TIMEOUT).send(output, "result")).isEqualTo(Errors.NONE);
+
+            publishWhole(begin(LONGEST_TIMEOUT));
+
+            assertThat(read(output, COMMITTED, 4)).containsExactly("result");
+            assertThat(read(output, PLAIN, 4)).containsExactly("result", "result");
+        }
+
+        @Test
+        void aFinisherThatTakesTheTransactionOverIsExactButOtherWorkersResultsWaitForIt() throws Exception {
+            TransactionalPublisher dead = begin(LONGEST_TIMEOUT);
+            assertThat(dead.send(output, "result")).isEqualTo(Errors.NONE);
+            publish(new Partition(output, 0), eventually(kafka.log::newProducerId), 0);
+            assertThat(read(output, PLAIN, 2)).containsExactly("result", "value");
+            try (KafkaConsumer<String, String> reader = reader(COMMITTED)) {
+                assertThat(reader.endOffsets(List.of(new TopicPartition(output, 0)))
+                                .values())
+                        .containsExactly(0L);
+            }
+
+            publishWhole(dead);
+
+            assertThat(read(output, COMMITTED, 3)).containsExactly("result", "value");
+            assertThat(read(output, PLAIN, 3)).containsExactly("result", "value");
+            wipe(3);
+            assertThat(dead.send(output, "result")).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+        }
+
+        @Test
+        void afterAnOutageThatOutlastsTheTimeoutNoChoiceIsRightForBothKindsOfReader() {
+            TransactionalPublisher dead = begin(Duration.ofSeconds(10));
+            assertThat(dead.send(output, "result")).isEqualTo(Errors.NONE);
+
+            assertThat(read(output, COMMITTED, 2)).isEmpty();
+            assertThat(read(output, PLAIN, 2)).containsExactly("result");
+            assertThat(dead.commit()).isNotEqualTo(Errors.NONE);
+
+            publishWhole(begin(LONGEST_TIMEOUT));
+            assertThat(read(output, COMMITTED, 4)).containsExactly("result");
+            assertThat(read(output, PLAIN, 4)).containsExactly("result", "result");
+        }
+
+        /** So a transaction that never times out would not help either. */
+        @Test
+        void aWipedPartitionTakesTheBatchOfAnOpenTransactionAgain() throws Exception {
+            TransactionalPublisher dead = begin(LONGEST_TIMEOUT);
+            assertThat(dead.send(output, "result")).isEqualTo(Errors.NONE);
+            assertThat(read(output, PLAIN, 1)).containsExactly("result");
+            wipe(1);
+
+            publishWhole(dead);
+
+            assertThat(read(output, PLAIN, 3)).containsExactly("result");
+        }
+
+        private TransactionalPublisher begin(Duration timeout) {
+            return TransactionalPublisher.begin(kafka, term, timeout);
+        }
+
+        private void publishWhole(TransactionalPublisher publisher) {
+            assertThat(publisher.send(output, "result")).isEqualTo(Errors.NONE);
+            assertThat(publisher.send(markers, "published")).isEqualTo(Errors.NONE);
+            assertThat(publisher.commit()).isEqualTo(Errors.NONE);
+        }
+
+        /** Leaves the partition as retention and a long stop do: with no records, and no memory of their producers. */
+        private void wipe(long end) throws Exception {
+            Partition partition = new Partition(output, 0);
+            ProducerStateIT.<Result.Done>eventually(then -> kafka.log.trim(partition, end, then));
+            move(partition, 2);
+        }
+
+        /** @param end a commit and an abort take an offset each */
+        private List<String> read(String topic, String isolation, long end) {
+            TopicPartition partition = new TopicPartition(topic, 0);
+            List<String> values = new ArrayList<>();
+            try (KafkaConsumer<String, String> reader = reader(isolation)) {
+                reader.assign(List.of(partition));
+                Awaitility.await()
+                        .atMost(PATIENCE)
+                        .pollDelay(Duration.ZERO)
+                        .pollInSameThread()
+                        .until(() -> {
+                            reader.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+                            return reader.position(partition) >= end;
+                        });
+            }
+            return values;
+        }
+
+        private KafkaConsumer<String, String> reader(String isolation) {
+            Map<String, Object> config = new HashMap<>(kafka.config);
+            config.putAll(
+                    Map.of("isolation.level", isolation, "auto.offset.reset", "earliest", "fetch.max.wait.ms", 10));
+            return new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
         }
     }
 
