@@ -27,9 +27,13 @@ A quick commit still puts the lifetime back, but that now costs one more commit,
 No format has changed.
 
 The longest time with no result is now 8, 20, 32 and 34 s for writes of 6, 9, 10 and 11 s. The lifetime only doubles with each commit, so for writes of 25 s it is 112 s, which is between four and five writes.
+That silence comes once, and from then on every write brings results. It is 96, 112 and 128 s for writes of 21, 25 and 29 s, which is one write more than the four that quicker ones are allowed.
+Lengthening the lifetime in one step would save that write. But two long pauses of a process could then stretch it without limit, so the doubling stays.
+In the simulator writes of 35 s never succeed, and the job stalls until they are quicker, as [the assumptions](../docs/assumptions.md) say. No result was lost or repeated at any of nine delays from 11 to 60 s.
 
 ## Test
 `SlowCommitsTest.resultsGoOnComingWhenAWriteTakes` allows four writes' time with no result. It fails for 9 and 11 s without the fix. The run on real processes has not been repeated.
+`afterOneLongerSilenceEveryWriteBringsResultsWhenItTakes` allows five writes' time for writes of 21 and 25 s, and then asks for results from each write.
 
 The fix changed how the planted bug `send-on-a-search-alone` shows. `OrderChecker` caught it at seed 14 before, and in none of 2,000 seeds after. `ExactlyOnceChecker` catches it at seed 417, so the entry now names that checker.
 

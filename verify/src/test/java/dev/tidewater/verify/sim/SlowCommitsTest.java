@@ -16,6 +16,26 @@ class SlowCommitsTest extends StagedCounts {
         assertThat(silence).as("seconds with no result").isLessThan(4 * seconds);
     }
 
+    /** The evidence's lifetime has to double twice for these. A broker is assumed to replicate a write in 24 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {21, 25})
+    void afterOneLongerSilenceEveryWriteBringsResultsWhenItTakes(int seconds) {
+        cluster.kafka().setMostStampAgeMillis(300_000);
+        startAndCountTwo();
+        Runnable cure = world.weather().slowness().delayFollowers(seconds * SECONDS);
+        count(5 * seconds);
+        assertThat(counts()).hasSizeGreaterThan(2);
+
+        for (int write = 0; write < 10; write++) {
+            int before = counts().size();
+            count(seconds + 1);
+            assertThat(counts()).hasSizeGreaterThan(before);
+        }
+        cure.run();
+        pass(60);
+        assertRight(2 + 5 * seconds + 10 * (seconds + 1));
+    }
+
     private int longestSilenceSeconds(int lagSeconds) {
         cluster.kafka().setMostStampAgeMillis(300_000);
         startAndCountTwo();
