@@ -31,7 +31,19 @@ Acting once a purge is seen was weighed too. The job cannot make the broker reme
 but that loses the race against a copy that comes before its next look. It would also refuse other producers' records after an ordinary power cut, since the job itself empties the topics between stages.
 
 Waiting only where a wipe has been seen does not help, since a copy that is published after the wipe is remembered. A skip publishes no copy, and it does wait ([K24](bug-K24-skipped-record-comes-late.md)).
-Kafka's transactions keep a producer's epoch outside the partition, and would close the gap. They would replace the way that outputs are published.
+
+### Transactions were tried
+Kafka's transactions keep a producer's epoch outside the partition. A prototype, `TransactionalPublisher`, was run against three real brokers of Kafka 4. Once a transaction has ended, a wiped partition does refuse its late copy.
+But a finisher must end the dead worker's transaction in one of two ways, and both do harm under ordinary faults.
+
+| the finisher | a reader with `read_committed` | a reader with `read_uncommitted`, the Java consumer's default |
+| --- | --- | --- |
+| aborts it and sends the batch again, as Kafka's producer would | is right | sees the result twice, after a plain crash |
+| takes it over and commits it | is right, but sees no worker's later results in that partition until then | is right |
+| comes after the transaction's timeout, by default 15 minutes at most, when the broker has aborted it | lacks the result unless it is sent again | sees it twice if it is sent again |
+
+So taking over would narrow this bug to a wipe while the transaction is open, when the partition still takes a batch twice. In return, every outage of a quarter of an hour under load would give one kind of reader a wrong answer.
+That is a worse bug, so outputs are still published without transactions. They would do for a job whose readers all promise to use `read_committed`.
 
 ### The repeat is no longer silent
 A publisher notes each partition for which a request went unanswered, and a finisher each one that it had to search. `RepeatWatch` looks for those copies until their stamps have expired: the worker while it lives, and then the leading controller.
@@ -41,11 +53,21 @@ The watch asks only for the partitions' ends, every few seconds. After an electi
 or another topic, wrote it after the place where those sequences were known to end. So a finisher's own copy is none.
 
 It costs a field in commits and reports, and four new events in the control log, which an earlier build cannot read. It misses a repeat that is itself deleted before the next look, or whose producer expires while no controller runs. If a Kafka 3.9 broker [keeps its leader epoch](bug-I10-lost-output-tail-on-kafka-3-9.md) through a restart, it misses one only if that restart came before the watcher's first look.
-It gives up the oldest of over 4,096 copies, and those of a term that `replace-journal` ends. If the first copy was lost in an unclean election, the second may be reported though the log has it only once.
+If the first copy was lost in an unclean election, the second may be reported though the log has it only once.
+
+The watch used to give up the oldest of over 4,096 copies, and all those of a term that `replace-journal` ended. Now it gives up none.
+
+- A worker reports its copies with each release and each fallback, which are all that the job can go on from with no journal. The leader logs them in the same record.
+- A restatement of the control log holds 4,096. The rest are logged again behind it, and the log is trimmed only then.
+- A worker with over 4,096 drops a copy once it has looked as far as a later one of that partition, whose search then covers both.
+
+That costs a field in reports, and the leader now also watches the copies of live terms, at a few hundred bytes of heap each. The store's copy of the control state has only the first 4,096, so `--recover-job` still loses any others.
 
 ## Test
 `LateOutputTest.aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile` passes for a re-created topic, and failed before. For a purged and reassigned one it is expected to fail.
 `WipedOutputTest` has the repeat reported behind a live worker, a dead one and a change of controller, and nothing reported for a copy that the broker knows. Its four cases with a repeat fail if the watch finds nothing.
+`LateCopyNotesTest` has over 4,200 copies, through a restart of all nodes, and a journal that is replaced with its worker alive or dead. All five cases failed before, with a repeat in a healthy job.
+`ProducerStateIT.PublishingInTransactions` is the experiment with transactions.
 `OperatedLogContract.aCopyThatAWipedPartitionTookIsFoundAndNoOtherBatchIs` has Kafka 3.9 and 4.4 take such a copy, and finds it.
 `OperatedLogContract.aBatchForATopicThatHasBeenCreatedAgainIsNotWrittenOnceTheClientKnows` holds Kafka and the simulator to the rule.
 
@@ -57,4 +79,4 @@ The summary above had left out that a restart makes a broker forget an emptied p
 
 The watch missed every repeat that followed a restart in the same leader epoch. It now looks closer whenever an old broker may have restarted, and counts a batch of the same epoch once it has seen the log end behind the original.
 `WipedOutputTest.aRepeatIsFoundAfterARestartThatKeptTheLeaderEpoch` fails without that, and `aRestartThatKeptTheLeaderEpochAndTheRecordsRaisesNoAlarm` is its control. This was not run on a real Kafka 3.9.
-By arithmetic, 4,096 copies take about 300 KB in a restatement, and under 1.5 MB with the longest topic names, where a record may have 17 MB. With 1,000 output partitions, five failovers within ten minutes can reach that number, and the oldest copies are then given up.
+By arithmetic, 4,096 copies take about 300 KB in a restatement, and under 1.5 MB with the longest topic names, where a record may have 17 MB. With 1,000 output partitions, five failovers within ten minutes can reach that number.

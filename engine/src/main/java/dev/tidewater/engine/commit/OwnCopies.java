@@ -4,21 +4,17 @@ import dev.tidewater.engine.port.LateCopy;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 
 /** The late copies of one publisher's records. A term watches for them while it lives, and journals them so that the controller can go on with that. */
 public final class OwnCopies implements RepeatWatch.Holder {
-    private final SequencedSet<LateCopy> held = new LinkedHashSet<>();
+    private final Set<LateCopy> held = new LinkedHashSet<>();
     private final List<LateCopy> unjournaled = new ArrayList<>();
     private final Set<LateCopy.Repeat> repeats = new LinkedHashSet<>();
 
     void add(LateCopy copy) {
         held.add(copy);
         unjournaled.add(copy);
-        if (held.size() > RepeatWatch.MOST_COPIES) {
-            held.removeFirst();
-        }
     }
 
     /** For a commit: those that no earlier commit has, or all if it restates. */
@@ -35,6 +31,12 @@ public final class OwnCopies implements RepeatWatch.Holder {
     @Override
     public List<LateCopy> copies() {
         return List.copyOf(held);
+    }
+
+    /** Its restatements hold them all. */
+    @Override
+    public boolean isCrowded() {
+        return held.size() > RepeatWatch.MOST_PER_RECORD;
     }
 
     @Override

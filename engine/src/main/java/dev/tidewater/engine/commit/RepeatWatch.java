@@ -1,6 +1,7 @@
 package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.port.LateCopy;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
@@ -26,8 +27,8 @@ import java.util.stream.Collectors;
  * may have made without an election counts as a new leader.
  */
 public final class RepeatWatch {
-    /** Commits and the control log restate them all. Beyond this many, the oldest are given up. */
-    public static final int MOST_COPIES = 4_096;
+    /** So many copies take about 300 KB, and under 1.5 MB with the longest topic names. */
+    public static final int MOST_PER_RECORD = 4_096;
 
     private static final int MOST_AT_ONCE = 256;
 
@@ -37,6 +38,11 @@ public final class RepeatWatch {
     /** Whoever keeps the copies. */
     public interface Holder {
         List<LateCopy> copies();
+
+        /** Whether it wants to be rid of those that a later one covers. */
+        default boolean isCrowded() {
+            return false;
+        }
 
         void onExpired(List<LateCopy> copies);
 
@@ -80,6 +86,15 @@ public final class RepeatWatch {
 
         LateCopy sought() {
             return settledOffset.isPresent() ? copy.alsoInItsEpochFrom(settledOffset.getAsLong()) : copy;
+        }
+
+        /** Whether the search for a later copy of the same producer and partition would find this one too, wherever it can still be. */
+        boolean isCoveredBy(LateCopy later) {
+            Position after = later.after();
+            return later.isAheadOf(copy)
+                    && after.topicId().equals(clearThrough.topicId())
+                    && after.leaderEpoch() <= clearThrough.leaderEpoch()
+                    && after.offset() <= clearThrough.offset();
         }
 
         boolean isSafeUnder(Position end, long restarts) {
@@ -146,10 +161,22 @@ public final class RepeatWatch {
                                     lookCloser(each, isLastLook);
                                 }
                             }
+                            if (holder.isCrowded()) {
+                                expired.addAll(findCovered(all));
+                            }
                             if (!expired.isEmpty()) {
                                 holder.onExpired(expired);
                             }
                         }));
+    }
+
+    private static List<LateCopy> findCovered(List<Watched> all) {
+        Map<Partition, LateCopy> latest = new HashMap<>();
+        all.forEach(each -> latest.merge(each.copy.partition(), each.copy, (a, b) -> b.isAheadOf(a) ? b : a));
+        return all.stream()
+                .filter(each -> each.isCoveredBy(latest.getOrDefault(each.copy.partition(), each.copy)))
+                .map(each -> each.copy)
+                .toList();
     }
 
     private static Optional<Position> endIn(Result<List<Position>> ends, Watched each) {

@@ -255,7 +255,7 @@ final class Leader implements Exchange.Handler {
             lostTails.onReport(report);
             report.released().forEach(this::close);
             audit.onCheck(report.store());
-            report.repeats().forEach(repeats::onRepeat);
+            repeats.onReport(report);
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
         }

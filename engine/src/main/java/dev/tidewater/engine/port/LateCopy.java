@@ -26,6 +26,11 @@ public record LateCopy(
                 partition, producerId, lastSequence, new Position(after.topicId(), offset, after.leaderEpoch() - 1));
     }
 
+    /** Whether this is of the same producer, and its records end later. */
+    public boolean isAheadOf(LateCopy other) {
+        return producerId == other.producerId && (lastSequence - other.lastSequence) << 1 >> 1 > 0;
+    }
+
     /**
      * Whether a batch of the producer is such a copy. Only a new leader, or a new topic, can have forgotten the producer in time.
      *

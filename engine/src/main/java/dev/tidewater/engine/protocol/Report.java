@@ -28,6 +28,7 @@ import java.util.Optional;
  * @param unjournaledReceipts all of the term's once its journal is waived, since no closer will find them there
  * @param unreachedInputs some that this process has failed to read, in this term or an earlier one, and still does not get through to
  * @param repeats where late copies of its results have been written
+ * @param lateCopies all that it watches for, if it has a release or a fallback. The job can go on from those with no journal to find them in
  */
 public record Report(
         @Field(1) Stance stance,
@@ -52,4 +53,5 @@ public record Report(
         @Field(34) List<Checkpoint> fallbacks,
         @Field(90) List<Receipt> unjournaledReceipts,
         @Field(91) List<Partition> unreachedInputs,
-        @Field(95) List<LateCopy.Repeat> repeats) {}
+        @Field(95) List<LateCopy.Repeat> repeats,
+        @Field(160) List<LateCopy> lateCopies) {}

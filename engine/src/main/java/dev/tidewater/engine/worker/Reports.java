@@ -85,13 +85,14 @@ final class Reports {
 
     private Report report(Optional<Vitals> vitals, List<Checkpoint> stored) {
         Committer committer = workshop.committer();
+        List<Checkpoint> released = ranges.stream()
+                .flatMap(range -> range.unloggedClosing().stream())
+                .toList();
         return new Report(
                 stance.get(),
                 committer.restatement(),
                 committer.recoveryPoint(),
-                ranges.stream()
-                        .flatMap(range -> range.unloggedClosing().stream())
-                        .toList(),
+                released,
                 ranges.stream()
                         .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
                         .toList(),
@@ -115,7 +116,8 @@ final class Reports {
                 stored,
                 committer.unjournaledReceipts(),
                 unreachedInputs.partitions(),
-                committer.repeats());
+                committer.repeats(),
+                released.isEmpty() && stored.isEmpty() ? List.of() : committer.lateCopies());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

@@ -203,10 +203,10 @@ public sealed interface ControlEvent {
     @Case(38)
     record LossesAccepted(@Field(83) List<Term> inDoubt) implements OfTails {}
 
-    /** A step in the watch for late copies; see {@link LoggedRepeats}. */
+    /** A step in the watch for late copies; see {@link LateCopies}. */
     sealed interface OfRepeats extends ControlEvent {}
 
-    /** A term ends, and requests of its own or of its finishers may still bring these. */
+    /** Requests of a term or of its finishers may still bring these. */
     @Case(95)
     record CopiesAwaited(@Field(1) List<LateCopy> copies) implements OfRepeats {}
 

@@ -52,7 +52,7 @@ public final class ControlState {
     private Provenance provenance = Provenance.NONE;
     private LoggedRemedies remedies = LoggedRemedies.NONE;
     private LoggedTails tails = new LoggedTails();
-    private LoggedRepeats repeats = LoggedRepeats.NONE;
+    private final LateCopies repeats = new LateCopies();
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
@@ -87,7 +87,7 @@ public final class ControlState {
                 stop = stop.filter(it -> !savings.getLast().undoes(it));
             }
             case ControlEvent.OfTails step -> tails.apply(step);
-            case ControlEvent.OfRepeats step -> repeats = repeats.after(step);
+            case ControlEvent.OfRepeats step -> repeats.apply(step);
             case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
             case ControlEvent.Admitted(Admission admission, Code code, long timeoutMillis) -> {
                 add(new Member(
@@ -191,7 +191,7 @@ public final class ControlState {
                 List.copyOf(fallbacks.values()),
                 stop,
                 chosenInstance,
-                Optional.of(repeats));
+                Optional.of(repeats.restate()));
     }
 
     /** Counts events, across all leaders. */
@@ -248,7 +248,7 @@ public final class ControlState {
         return Optional.ofNullable(fallbacks.get(epoch));
     }
 
-    public LoggedRepeats repeats() {
+    public LateCopies repeats() {
         return repeats;
     }
 
@@ -468,7 +468,7 @@ public final class ControlState {
         fallbacks.clear();
         restated.fallbacks().forEach(fallback -> fallbacks.put(fallback.epoch(), fallback));
         tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
-        repeats = restated.repeats().orElse(LoggedRepeats.NONE);
+        repeats.restore(restated.repeats().orElse(LoggedRepeats.NONE));
         chosenInstance = restated.chosenInstance();
         savings.clear();
         savings.addAll(restated.savings());

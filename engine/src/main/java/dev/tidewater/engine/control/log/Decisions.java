@@ -1,6 +1,8 @@
 package dev.tidewater.engine.control.log;
 
 import dev.tidewater.engine.commit.FencedAppender;
+import dev.tidewater.engine.commit.RepeatWatch;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -220,6 +222,7 @@ public final class Decisions {
             unsent.add(state.restate());
             state.apply(unsent.getFirst());
         }
+        List<LateCopy> leftOut = restates ? state.repeats().beyondRestatement() : List.of();
         ControlRecord.Batch batch =
                 new ControlRecord.Batch(generation, nextNumber++, unsent, appender.address(), alone, unreached);
         eventsInFlight = !unsent.isEmpty();
@@ -232,9 +235,22 @@ public final class Decisions {
             restatedOffset = restates ? offset : restatedOffset;
             List.copyOf(afterInFlight).forEach(Runnable::run);
             if (restates) {
-                ports.log().trim(log, offset, result -> ports.witness().saw(Rare.CONTROL_LOG_TRIMMED));
+                trimAfterLogging(leftOut, offset);
             }
             flush();
         });
+    }
+
+    /** Until these have been logged again, only the records before the restatement have them. */
+    private void trimAfterLogging(List<LateCopy> leftOut, long offset) {
+        if (leftOut.isEmpty()) {
+            ports.log().trim(log, offset, result -> ports.witness().saw(Rare.CONTROL_LOG_TRIMMED));
+            return;
+        }
+        int count = Math.min(leftOut.size(), RepeatWatch.MOST_PER_RECORD);
+        decide(new ControlEvent.CopiesAwaited(leftOut.subList(0, count).stream()
+                .filter(state.repeats()::isAwaited)
+                .toList()));
+        whenDurable(() -> trimAfterLogging(leftOut.subList(count, leftOut.size()), offset));
     }
 }

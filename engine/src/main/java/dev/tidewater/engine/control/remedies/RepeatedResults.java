@@ -4,13 +4,14 @@ import dev.tidewater.engine.commit.RepeatWatch;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.port.LateCopy;
+import dev.tidewater.engine.protocol.Report;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Goes on watching for the late copies of terms that have ended. One that was written stays in the status until an operator has seen it. */
+/** Watches for the late copies that workers report and that closers find in journals. One that was written stays in the status until an operator has seen it. */
 public final class RepeatedResults implements RepeatWatch.Holder {
     private static final Logger LOG = LoggerFactory.getLogger(RepeatedResults.class);
     private static final int TIMEOUTS_PER_SURVEY = 3;
@@ -27,14 +28,27 @@ public final class RepeatedResults implements RepeatWatch.Holder {
                 .start(context.settings().failureTimeout().multipliedBy(TIMEOUTS_PER_SURVEY));
     }
 
+    public void onReport(Report report) {
+        List<LateCopy> unlogged = report.lateCopies().stream()
+                .filter(copy -> !context.state().repeats().isAwaited(copy))
+                .toList();
+        if (!unlogged.isEmpty()) {
+            context.decisions().decide(new ControlEvent.CopiesAwaited(unlogged));
+        }
+        report.repeats().forEach(this::onRepeat);
+    }
+
     @Override
     public List<LateCopy> copies() {
         return context.state().repeats().awaited();
     }
 
+    /** Those that one record has no room for expire at a later look. */
     @Override
     public void onExpired(List<LateCopy> copies) {
-        context.decisions().decide(new ControlEvent.CopiesExpired(copies));
+        context.decisions()
+                .decide(new ControlEvent.CopiesExpired(
+                        copies.stream().limit(RepeatWatch.MOST_PER_RECORD).toList()));
     }
 
     @Override

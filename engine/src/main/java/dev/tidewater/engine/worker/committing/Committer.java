@@ -381,6 +381,10 @@ public final class Committer {
         return publisher.receipts().lost();
     }
 
+    public List<LateCopy> lateCopies() {
+        return publisher.copies().copies();
+    }
+
     public List<LateCopy.Repeat> repeats() {
         return publisher.copies().repeats();
     }

@@ -23,11 +23,17 @@ final class ProducerStates {
     /** By producer id, the offset before which its batches are forgotten. */
     private final Map<Long, Long> forgottenBefore = new HashMap<>();
 
+    private long expiryMillis = SimPartition.PRODUCER_EXPIRY_MILLIS;
+
     /** @param log every batch that the partition has had, which it goes on changing */
     ProducerStates(Coverage coverage, List<StoredBatch> log, LongSupplier nowMillis) {
         this.coverage = coverage;
         this.log = log;
         this.nowMillis = nowMillis;
+    }
+
+    void setExpiryMillis(long millis) {
+        expiryMillis = millis;
     }
 
     /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
@@ -79,7 +85,7 @@ final class ProducerStates {
     }
 
     private boolean hasExpired(StoredBatch batch) {
-        return nowMillis.getAsLong() - batch.millis() >= SimPartition.PRODUCER_EXPIRY_MILLIS;
+        return nowMillis.getAsLong() - batch.millis() >= expiryMillis;
     }
 
     private List<Long> producers() {

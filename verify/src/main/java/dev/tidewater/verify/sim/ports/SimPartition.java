@@ -355,6 +355,11 @@ public final class SimPartition {
         changeLeader();
     }
 
+    /** For a test that raises the limit on old stamps, which a real topic keeps well below this. */
+    public void setProducerExpiryMillis(long millis) {
+        producers.setExpiryMillis(millis);
+    }
+
     /** As a broker of Kafka 3.9 can after a crash. It knows only the producers whose batches it still has. */
     public void restartInTheSameEpoch() {
         producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
