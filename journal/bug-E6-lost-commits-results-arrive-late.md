@@ -1,6 +1,6 @@
 # E6. A lost commit's results that arrive after the check are doubled
 
-**Open.** Rank 3, wrong answer. If Kafka loses a journal's last commit just as its worker is killed or seems so (or, before Kafka 4.1, is paused), and a result of that commit is still held up when the failover asks, that result is published twice, which `status` then says unless a very wide job also changes its leader. Keep the journal on three replicas with unclean elections off, so that Kafka loses no acknowledged write.
+**Open.** Rank 3, wrong answer. If Kafka loses a journal's last commit just as its worker is killed or seems so (or, before Kafka 4.1, is paused), and a result of that commit is still held up when the failover asks, that result is published twice, which `status` then says. Keep the journal on three replicas with unclean elections off, so that Kafka loses no acknowledged write.
 
 ## How it showed
 It was noted in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.
@@ -16,7 +16,7 @@ The repeat is now prevented while the worker is not thought to be gone, and is r
   If the fence is at most one epoch after the last commit, as when one broker crashes, the failover does not wait.
 - **After two or more epochs, `LastBatches` waits before the outputs are asked.** It evicts the worker, and goes on at once if its address refuses connections or a new process asks to join in its place.
   If the same process joins again, it goes on 20 s later. If nothing is heard, it waits until the term's stamps are too old to be taken. `status` says so, and `accept-loss` ends the wait.
-- **After any election, the leader asks the outputs again** every half of their limit on old stamps, until no stamp of the term can be taken. That is logged for up to 2,048 pairs of term and partition. The leader keeps 262,144 more in its memory, and the next leader does not know of those.
+- **After any election, the leader asks the outputs again** every half of their limit on old stamps, until no stamp of the term can be taken. That is logged, so the next leader goes on with it ([G40](bug-G40-late-results-forgotten-by-the-next-leader.md)).
 
 It costs availability. A worker that is frozen, cut off or has lost power while its journal passes two leader epochs has its ranges down until it is back, or for the outputs' limit on old stamps, which is five minutes by default.
 Two clean elections in a row look the same. A first version waited twice as long, to allow for a journal's broker whose clock is ahead, and a sound job in the simulator then did not catch up in time. A repeat that such a clock lets in is now only reported. A join and the control log have new fields, which an earlier build skips.
@@ -51,8 +51,6 @@ On 4.4 every restart of a lone broker took two leader epochs, and a power cut of
 More is left than a batch that outlives its process. These repeats are reported, and not prevented:
 - a paused worker's, on a broker before 4.1 that kept its leader epoch;
 - that of a worker which only seems gone, because a firewall or a proxy resets connections to it, or because a second process has been started under its id.
-
-The report itself is lost with a change of leader, for the pairs of term and partition beyond the first 2,048.
 
 The argument above shows only that asking and waiting cannot do it. A direction that has not been tried is to send the successor's first real batch to each partition under the old producer id and its next sequence. The broker then takes
 either that batch or the late one, and never both. The successor would have to read back which it took, and several successors would have to take turns.

@@ -3,13 +3,18 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import java.lang.reflect.Proxy;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a controller keeps for each output partition of each fenced term grows with the square of the job. */
@@ -66,6 +71,53 @@ class WideOutputsTest extends StagedCounts {
 
         assertThat(perSecond).isBetween(1L, 3L * PARTITIONS);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aLateResultInAnyPartitionIsReportedByTheNextLeaderAndOnlyOnce() {
+        int partitions = 5_000;
+        cluster.kafka().grow(COUNTS.topic(), partitions);
+        startOneWorker();
+        count(1);
+        long producerId = cluster.kafka().partitions(COUNTS.topic()).stream()
+                .filter(output -> output.writtenEnd() > 0)
+                .findFirst()
+                .orElseThrow()
+                .producerAt(0);
+        loseACommitWhoseResultHasNotArrived();
+        pass(10);
+        assertThat(problems()).isEmpty();
+        // The new leader must do with what a restatement says.
+        only(Cluster.TOPICS.control())
+                .trim(only(Cluster.TOPICS.control()).extent().end());
+        pass(2);
+        restart(cluster.controllers());
+
+        SimPartition last = cluster.kafka().partitions(COUNTS.topic()).getLast();
+        last.electUncleanly(0, (_, _) -> {});
+        last.writeIdempotently(producerId, new Entry(new byte[1], new byte[1], List.of()));
+        world.timeline().runUntil(() -> problems().toString().contains("accept-loss"), 90 * Timeline.SECONDS);
+
+        assertThat(problems()).singleElement().asString().contains("counts-4999 has 1 of their records");
+        order(new Remedy.AcceptLoss());
+        restart(cluster.controllers());
+        pass(60);
+        assertThat(problems()).isEmpty();
+    }
+
+    private void loseACommitWhoseResultHasNotArrived() {
+        SimPartition journal = only(Cluster.TOPICS.journal());
+        cluster.controllers().forEach(Machine::kill);
+        pass(4);
+        long kept = journal.writtenEnd();
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        count(1);
+        cluster.workers().forEach(Machine::kill);
+        pass(2);
+        journal.truncate(kept);
+        journal.electUncleanly(0, (_, _) -> {});
+        bringBack.run();
+        cluster.machines().forEach(cluster::boot);
     }
 
     private Ports countingSearches(Ports ports) {

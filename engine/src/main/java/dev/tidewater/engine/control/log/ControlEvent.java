@@ -175,8 +175,22 @@ public sealed interface ControlEvent {
             @Field(1) List<Receipt> receipts,
             @Field(2) List<LoggedTails.Unchecked> unchecked,
             @Field(90) List<Partition> unsurveyed,
-            @Field(91) List<Partition> surveyed)
+            @Field(91) List<Partition> surveyed,
+            @Field(155) List<LateEnds> late,
+            @Field(156) List<Term> noLongerLate)
             implements OfTails {
+        public TailsLeft(
+                List<Receipt> receipts,
+                List<LoggedTails.Unchecked> unchecked,
+                List<Partition> unsurveyed,
+                List<Partition> surveyed) {
+            this(receipts, unchecked, unsurveyed, surveyed, List.of(), List.of());
+        }
+
+        public static TailsLeft ofNoLongerLate(Term term) {
+            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(term));
+        }
+
         public TailsLeft(List<Receipt> receipts, List<LoggedTails.Unchecked> unchecked) {
             this(receipts, unchecked, List.of(), List.of());
         }

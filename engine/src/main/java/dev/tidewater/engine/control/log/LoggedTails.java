@@ -7,8 +7,11 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -45,10 +48,14 @@ public final class LoggedTails {
             @Field(4) List<Unchecked> unchecked,
             @Field(5) List<LostCommits> lostCommits,
             @Field(6) List<Term> acceptedTerms,
-            @Field(90) List<Partition> unsurveyed) {}
+            @Field(90) List<Partition> unsurveyed,
+            @Field(155) List<LateEnds> late) {}
 
     /** A restatement holds them all, in one record. */
     private static final int MOST_UNCHECKED = 4_096;
+
+    /** These come to about 3 MB. */
+    private static final int MOST_LATE = 1 << 18;
 
     private final Receipts receipts = new Receipts();
     private final Receipts lostOutputs = new Receipts();
@@ -57,6 +64,7 @@ public final class LoggedTails {
     private final Receipts acceptedOutputs = new Receipts();
 
     private final Set<Unchecked> unchecked = new LinkedHashSet<>();
+    private final Map<Term, Set<Unchecked>> late = new LinkedHashMap<>();
     private final List<LostCommits> lostCommits = new ArrayList<>();
     private final Set<Term> acceptedTerms = new LinkedHashSet<>();
     private final Set<Partition> unsurveyed = new LinkedHashSet<>();
@@ -70,6 +78,7 @@ public final class LoggedTails {
         tails.lostCommits.addAll(restated.lostCommits());
         tails.acceptedTerms.addAll(restated.acceptedTerms());
         tails.unsurveyed.addAll(restated.unsurveyed());
+        restated.late().forEach(tails::addLate);
         return tails;
     }
 
@@ -81,7 +90,8 @@ public final class LoggedTails {
                 unchecked(),
                 lostCommits(),
                 List.copyOf(acceptedTerms),
-                unsurveyed());
+                unsurveyed(),
+                LateEnds.pack(late()));
     }
 
     void apply(ControlEvent.OfTails event) {
@@ -91,6 +101,8 @@ public final class LoggedTails {
                 unchecked.addAll(left.unchecked());
                 unsurveyed.addAll(left.unsurveyed());
                 left.surveyed().forEach(unsurveyed::remove);
+                left.late().forEach(this::addLate);
+                left.noLongerLate().forEach(late::remove);
             }
             case ControlEvent.ReceiptSuperseded superseded -> {
                 receipts.remove(superseded.receipt());
@@ -103,7 +115,10 @@ public final class LoggedTails {
                 }
             }
             case ControlEvent.CommitsLost(LostCommits loss) -> lostCommits.add(loss);
-            case ControlEvent.EndChecked(Unchecked end) -> unchecked.remove(end);
+            case ControlEvent.EndChecked(Unchecked end) -> {
+                unchecked.remove(end);
+                late.computeIfPresent(end.term(), (_, ends) -> ends.remove(end) && ends.isEmpty() ? null : ends);
+            }
             case ControlEvent.LossesAccepted(List<Term> inDoubt) -> {
                 acceptedTerms.addAll(inDoubt);
                 lostOutputs().forEach(acceptedOutputs::add);
@@ -112,6 +127,10 @@ public final class LoggedTails {
                 lostCommits.clear();
             }
         }
+    }
+
+    private void addLate(LateEnds ends) {
+        ends.unpack().forEach(late.computeIfAbsent(ends.shared().term(), _ -> new LinkedHashSet<>())::add);
     }
 
     void onTermEnded(Term term) {
@@ -151,9 +170,20 @@ public final class LoggedTails {
         return Math.max(0, MOST_UNCHECKED - unchecked.size());
     }
 
-    /** Those that have answered once leave half of the room to those that have not. */
-    public int roomForAnswered() {
-        return Math.max(0, roomForUnchecked() - MOST_UNCHECKED / 2);
+    /** One term always fits. */
+    public boolean hasRoomForLate(int count) {
+        return count == 0
+                || late.isEmpty()
+                || late.values().stream().mapToInt(Set::size).sum() + count <= MOST_LATE;
+    }
+
+    /** Those that have answered, and are asked again until no batch can still arrive. */
+    public List<Unchecked> late() {
+        return late.values().stream().flatMap(Set::stream).toList();
+    }
+
+    public Set<Unchecked> lateOf(Term term) {
+        return Collections.unmodifiableSet(late.getOrDefault(term, Set.of()));
     }
 
     public List<Unchecked> unchecked() {

@@ -4,7 +4,6 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.Finisher;
 import dev.tidewater.engine.control.log.LeaderContext;
-import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
@@ -13,12 +12,10 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,13 +32,11 @@ public final class ClosingTerms {
     private static final int COMMITS_TO_HOLD = 8;
 
     private static final int MOST_PROBED = 16;
-    private static final int MOST_UNLOGGED = 1 << 18;
 
     private final LeaderContext context;
     private final TermCloser.Shared shared;
     private final Reachability reachability;
     private final Map<Term, TermCloser> closers = new TreeMap<>();
-    private final Set<LoggedTails.Unchecked> unlogged = new LinkedHashSet<>();
     private final Map<Term, String> logged = new HashMap<>();
 
     public ClosingTerms(LeaderContext context) {
@@ -50,10 +45,7 @@ public final class ClosingTerms {
                 context.ports().loop(),
                 context.settings().failureTimeout(),
                 context.ports().log()::extent);
-        this.shared = new TermCloser.Shared(
-                new SharedBudget(),
-                new ExcessSearches(context.ports()),
-                ends -> ends.stream().limit(MOST_UNLOGGED - unlogged.size()).forEach(unlogged::add));
+        this.shared = new TermCloser.Shared(new SharedBudget(), new ExcessSearches(context.ports()));
     }
 
     /** All that has been decided about the member must be durable. */
@@ -74,16 +66,6 @@ public final class ClosingTerms {
 
     public void onDisconnect(Address peer) {
         closers.values().forEach(closer -> closer.onDisconnect(peer));
-    }
-
-    /** The outputs that are to be asked again about terms that have ended, and for which the control log had no room. */
-    public List<LoggedTails.Unchecked> unlogged() {
-        return List.copyOf(unlogged);
-    }
-
-    /** Returns whether it was one of the {@link #unlogged}. */
-    public boolean onChecked(LoggedTails.Unchecked end) {
-        return unlogged.remove(end);
     }
 
     /** For a term that has ended. Returns whether it was being closed. */

@@ -6,6 +6,7 @@ import dev.tidewater.engine.commit.Receipts;
 import dev.tidewater.engine.commit.SequenceEnd;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LateEnds;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Tenure;
@@ -57,6 +58,7 @@ final class TailCheck {
     private boolean afterAnElection;
     private int timeoutsWaited;
     private boolean done;
+    private long doneMillis;
 
     TailCheck(LeaderContext context, Admission admission, ExcessSearches searches, Runnable onDone) {
         this.searches = searches;
@@ -127,8 +129,14 @@ final class TailCheck {
         lastBatches.ifPresent(wait -> wait.onDisconnect(peer));
     }
 
-    /** Why it has not begun to ask, if that holds up the failover. */
+    /** What holds up the failover, other than an output that does not answer. */
     Optional<String> describeWait() {
+        if (awaitsRoom()) {
+            return Optional.of(
+                    "has no room to watch more outputs for the late results of failed workers. It goes on by itself"
+                            + " once those of earlier failovers are too old to arrive. To risk repeated results that are not"
+                            + " reported instead, run 'tidewater accept-loss'");
+        }
         return lastBatches.flatMap(LastBatches::problem);
     }
 
@@ -146,32 +154,43 @@ final class TailCheck {
     }
 
     boolean letsTheTermEnd() {
-        return done && !context.state().tails().awaitsAcceptance(admission.term());
+        return done && !context.state().tails().awaitsAcceptance(admission.term()) && !awaitsRoom();
     }
 
-    /** Logs what is to be watched once the term has ended, and returns the outputs to ask again for which the log has no room. */
-    List<LoggedTails.Unchecked> handOver(List<Receipt> finishers) {
+    /** Logs what is to be watched once the term has ended. */
+    void handOver(List<Receipt> finishers) {
+        LoggedTails tails = context.state().tails();
         finishers.forEach(receipts::add);
         List<Receipt> unwatched = receipts.all().stream()
-                .filter(receipt -> !context.state().tails().isWatched(receipt))
+                .filter(receipt -> !tails.isWatched(receipt))
                 .toList();
-        boolean mayShowALossYet = afterAnElection && !commitsAreMissing && excess.isEmpty();
-        long lateSinceMillis = mayShowALossYet ? context.ports().log().nowMillis() : 0;
-        List<LoggedTails.Unchecked> unchecked = new ArrayList<>();
-        unanswered.values().stream()
-                .limit(context.state().tails().roomForUnchecked())
-                .forEach(end -> unchecked.add(leave(end, lateSinceMillis, false)));
-        List<LoggedTails.Unchecked> again = mayShowALossYet
-                ? answered.stream()
+        long lateSinceMillis = mayShowALossYet() ? doneMillis : 0;
+        List<LoggedTails.Unchecked> unchecked = unanswered.values().stream()
+                .limit(tails.roomForUnchecked())
+                .map(end -> leave(end, lateSinceMillis, false))
+                .toList();
+        List<LateEnds> late = mayShowALossYet() && tails.hasRoomForLate(answered.size())
+                ? LateEnds.pack(answered.stream()
                         .map(end -> leave(end, lateSinceMillis, true))
-                        .toList()
+                        .toList())
                 : List.of();
-        int room = Math.clamp((long) context.state().tails().roomForAnswered() - unchecked.size(), 0, again.size());
-        unchecked.addAll(again.subList(0, room));
-        if (!unwatched.isEmpty() || !unchecked.isEmpty()) {
-            context.decisions().decide(new ControlEvent.TailsLeft(unwatched, unchecked));
+        if (!unwatched.isEmpty() || !unchecked.isEmpty() || !late.isEmpty()) {
+            context.decisions()
+                    .decide(new ControlEvent.TailsLeft(unwatched, unchecked, List.of(), List.of(), late, List.of()));
         }
-        return again.subList(room, again.size());
+    }
+
+    private boolean mayShowALossYet() {
+        return afterAnElection && !commitsAreMissing && excess.isEmpty();
+    }
+
+    /** What the control log does not hold, the next leader would not ask again. */
+    private boolean awaitsRoom() {
+        LoggedTails tails = context.state().tails();
+        return done
+                && mayShowALossYet()
+                && !tails.hasRoomForLate(answered.size())
+                && !tails.isAccepted(admission.term());
     }
 
     private LoggedTails.Unchecked leave(SequenceEnd end, long lateSinceMillis, boolean hasAnswered) {
@@ -232,6 +251,7 @@ final class TailCheck {
             return;
         }
         done = true;
+        doneMillis = context.ports().log().nowMillis();
         if (commitsAreMissing || !excess.isEmpty()) {
             String evidence = excess.isEmpty()
                     ? "it lacks commits that are known to have counted"

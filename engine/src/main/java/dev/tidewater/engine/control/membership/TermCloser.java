@@ -14,7 +14,6 @@ import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.Decisions;
 import dev.tidewater.engine.control.log.LeaderContext;
-import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Address;
@@ -39,7 +38,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** Ends a term: fence first, then read what counted, then publish what it had not. */
 public final class TermCloser implements LogScan.Visitor<JournalRecord> {
@@ -57,7 +55,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     public record LastHeard(long commits, boolean isGone) {}
 
     /** What all of a leader's closers share. */
-    record Shared(Finisher.Budget budget, ExcessSearches searches, Consumer<List<LoggedTails.Unchecked>> unlogged) {}
+    record Shared(Finisher.Budget budget, ExcessSearches searches) {}
 
     private final ControlState state;
     private final Ports ports;
@@ -66,7 +64,6 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final JournalRecord.Fence fence;
     private final Sequel sequel;
     private final Finisher.Budget budget;
-    private final Consumer<List<LoggedTails.Unchecked>> unlogged;
     private final LastHeard heard;
     private final TailCheck tail;
     private final Publisher publisher;
@@ -104,7 +101,6 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         this.from = from;
         this.heard = heard;
         this.budget = shared.budget();
-        this.unlogged = shared.unlogged();
         this.tail = new TailCheck(context, admission, shared.searches(), this::endIfReady);
         this.journal = context.journal(admission.journal());
         this.admission = admission;
@@ -245,7 +241,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (endOffset.isPresent() && tail.letsTheTermEnd() && findLostRange().isEmpty()) {
             long offset = endOffset.get();
             endOffset = Optional.empty();
-            unlogged.accept(tail.handOver(publisher.receipts().all()));
+            tail.handOver(publisher.receipts().all());
             handOverLateCopies();
             sequel.onClosed(checkpoints.values(), offset);
         }

@@ -44,6 +44,9 @@ public final class LostTails implements ReceiptWatch.Holder {
     /** When each that a late batch may yet reach was last seen to have none. */
     private final Map<LoggedTails.Unchecked, Long> answeredMillis = new HashMap<>();
 
+    /** The late ends that need no more asking. They leave the control log a whole term at a time. */
+    private final Map<Term, Set<LoggedTails.Unchecked>> settled = new HashMap<>();
+
     /** The lost receipts for whose partitions this leader has made, or is making, a new one. */
     private final Set<Receipt> replaced = new HashSet<>();
 
@@ -145,7 +148,8 @@ public final class LostTails implements ReceiptWatch.Holder {
     }
 
     private void checkEnds() {
-        List<LoggedTails.Unchecked> all = Stream.concat(tails().unchecked().stream(), closingTerms.unlogged().stream())
+        List<LoggedTails.Unchecked> all = Stream.concat(
+                        tails().unchecked().stream(), tails().late().stream().filter(it -> !isSettled(it)))
                 .toList();
         all.stream()
                 .filter(it -> it.lateSinceMillis() != 0)
@@ -208,9 +212,9 @@ public final class LostTails implements ReceiptWatch.Holder {
     private void onChecked(LoggedTails.Unchecked unchecked, Result<Integer> result) {
         if (result instanceof Result.Failed<Integer> failed && failed.fault() == Result.Fault.REFUSED) {
             // The topic is gone, and whatever it would have shown.
-            forget(unchecked);
+            forget(unchecked, false);
         } else if (result instanceof Result.Ok<Integer>(Integer records)) {
-            forget(unchecked);
+            forget(unchecked, records > 0);
             if (records > 0) {
                 String evidence = unchecked.end().partition() + " has " + records + " of their records";
                 context.decisions()
@@ -220,11 +224,24 @@ public final class LostTails implements ReceiptWatch.Holder {
         }
     }
 
-    private void forget(LoggedTails.Unchecked unchecked) {
+    /** One that shows a loss is logged at once, or the next leader would report that again. */
+    private void forget(LoggedTails.Unchecked unchecked, boolean showsALoss) {
         answeredMillis.remove(unchecked);
-        if (!closingTerms.onChecked(unchecked)) {
+        Term term = unchecked.term();
+        if (showsALoss || !tails().lateOf(term).contains(unchecked)) {
             context.decisions().decide(new ControlEvent.EndChecked(unchecked));
+        } else {
+            settled.computeIfAbsent(term, _ -> new HashSet<>()).add(unchecked);
         }
+        if (settled.containsKey(term)
+                && settled.get(term).size() == tails().lateOf(term).size()) {
+            settled.remove(term);
+            context.decisions().decide(ControlEvent.TailsLeft.ofNoLongerLate(term));
+        }
+    }
+
+    private boolean isSettled(LoggedTails.Unchecked late) {
+        return settled.getOrDefault(late.term(), Set.of()).contains(late);
     }
 
     private LoggedTails tails() {
