@@ -3,6 +3,7 @@
 mtype = {
     askTheOutput,      // without it: noRepeat
     awaitLastBatches,  // without it: noRepeat
+    fenceTheProducer,  // without it: noRepeat
     findOwnLastCommit, // without it: noRepeat
     askAgain,          // without it: neverSilent
     doubtOldBrokers    // without it: neverSilent
@@ -22,8 +23,12 @@ byte record[COMMITS + 1], epochAt[COMMITS + 1], length, epoch;
 byte counted, expected, sent, output;
 bool working = true, dead;
 
-// Whether a batch has outlived its process, or a loss has cost too few leader epochs. A repeat can then only be reported.
+// Whether a batch has outlived its process, or a loss has cost too few leader epochs.
 bool stray;
+
+// Whether the output's leader refuses the term's producer, and whether one that does not has followed it. A stray batch can then only
+// be reported.
+bool refusing, moved;
 
 // Whether a broker has been seen that can restart and keep its leader epoch.
 bool oldBroker;
@@ -34,7 +39,7 @@ bool fenced, mustWait, mustAskAgain, ended, reported, finished;
 
 // An ended term's successor publishes again all that came after the commits that were kept.
 inline check() {
-    promise(noRepeat, !ended || output <= kept || stray);
+    promise(noRepeat, !ended || output <= kept || (stray && moved));
     promise(neverSilent, !finished || output <= kept || reported)
 }
 
@@ -61,7 +66,8 @@ active proctype brokers() {
     byte left;
 end:
     do
-    :: d_step { sent > output -> output++; check() }
+    :: d_step { sent > output && !refusing -> output++; check() }
+    :: d_step { faults > 0 && refusing -> faults--; refusing = false; moved = true }
     // A clean election.
     :: d_step { faults > 0 && !fenced -> faults--; epoch++ }
     // A time with no leader, and then one that lacks the tail. An old broker may do without a new epoch.
@@ -100,6 +106,7 @@ end:
     // The stamps have grown too old.
     :: d_step { mustWait -> sent = output }
     fi;
+    refusing = mustAskAgain && has(fenceTheProducer);
     d_step { reported = reported || (output > kept && has(askTheOutput)); ended = !reported; check() }
     // The stamps have grown too old, whether or not it had waited for that.
     d_step { sent = output; reported = reported || (output > kept && mustAskAgain); finished = true; check() }

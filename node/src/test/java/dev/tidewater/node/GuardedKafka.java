@@ -108,10 +108,13 @@ final class GuardedKafka implements AutoCloseable {
             List<String> words = List.of(line.split(" +"));
             if (!line.startsWith("#")) {
                 PatternType kind = words.getFirst().equals("prefixed") ? PatternType.PREFIXED : PatternType.LITERAL;
+                ResourceType type = words.getFirst().equals("transactional-id")
+                        ? ResourceType.TRANSACTIONAL_ID
+                        : ResourceType.TOPIC;
                 for (String word : words.subList(2, words.size())) {
                     AclOperation operation = AclOperation.fromString(word.replaceAll("(?<=.)(?=[A-Z])", "_"));
                     rights.add(new AclBinding(
-                            new ResourcePattern(ResourceType.TOPIC, words.get(1), kind),
+                            new ResourcePattern(type, words.get(1), kind),
                             new AccessControlEntry("User:metering", "*", operation, AclPermissionType.ALLOW)));
                 }
             }

@@ -62,6 +62,25 @@ final class Batches {
         return close(body, Long.MAX_VALUE, (short) (RecordBatch.NO_PRODUCER_EPOCH - 1), 0, 1, 0);
     }
 
+    /** A transaction's batch with no records, which no broker writes. */
+    static MemoryRecords emptyTransactional(long producerId, int sequence) {
+        ByteBuffer batch = ByteBuffer.allocate(HEADER_BYTES);
+        DefaultRecordBatch.writeEmptyHeader(
+                batch,
+                RecordBatch.MAGIC_VALUE_V2,
+                producerId,
+                /* producerEpoch= */ (short) 0,
+                sequence,
+                /* baseOffset= */ 0,
+                /* lastOffset= */ 0,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                TimestampType.CREATE_TIME,
+                /* timestamp= */ 0,
+                /* isTransactional= */ true,
+                /* isControlRecord= */ false);
+        return MemoryRecords.readableRecords(batch.flip());
+    }
+
     static int tightBytes(int count, byte[] records) {
         return packTightly(copyOutputs(count, records)).batch().limit() - HEADER_BYTES;
     }

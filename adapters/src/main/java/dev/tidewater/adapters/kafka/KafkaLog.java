@@ -47,6 +47,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final OutputGuards guards;
     private final LeaderClocks leaderClocks;
     private final PartitionProbes probes;
+    private final ProducerFences fences;
     private final IoThread io;
 
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
@@ -67,6 +68,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         guards = new OutputGuards(brokers, connections, statedExpiry);
         leaderClocks = new LeaderClocks(routes, connections, guards, clock, timers);
         probes = new PartitionProbes(brokers, connections, timers, settings);
+        fences = new ProducerFences(connections);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -307,6 +309,13 @@ public final class KafkaLog implements Log, AutoCloseable {
                 leader -> new ProducerSearch(connections, offsets, guards, timers, leader, producerId, answer)
                         .start(floor, clock::earliestMillis);
         io.submit(() -> routes.find(partition, Answers.onOk(answer, search)));
+    }
+
+    @Override
+    public void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
+        Consumer<Result<Boolean>> answer = routes.watching(io.onLoop(then));
+        Consumer<Leader> fence = leader -> fences.place(leader, producerId, sequence, answer);
+        io.submit(() -> routes.find(partition, Answers.onOk(answer, fence)));
     }
 
     @Override

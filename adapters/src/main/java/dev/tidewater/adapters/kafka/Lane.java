@@ -21,7 +21,9 @@ enum Lane {
     /** Metadata, offsets and producer ids. */
     QUERY(1),
     /** Trimming and growing, which wait for other brokers. */
-    ADMIN(1);
+    ADMIN(1),
+    /** Fences of producers, which wait for a transaction coordinator that nothing else needs. */
+    FENCE(1);
 
     /** The most connections to one broker. */
     final int width;

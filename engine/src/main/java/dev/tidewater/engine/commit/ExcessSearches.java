@@ -19,7 +19,10 @@ public final class ExcessSearches {
     private static final int MOST_AT_ONCE = 1_024;
 
     private record Search(
-            SequenceEnd end, boolean readsRecords, BooleanSupplier isWanted, Consumer<Result<Integer>> then) {}
+            Partition partition,
+            Consumer<Consumer<Result<Integer>>> call,
+            BooleanSupplier isWanted,
+            Consumer<Result<Integer>> then) {}
 
     /** The searches of a partition that does not answer. */
     private record Outage(Deque<Search> held, Backoff backoff) {}
@@ -35,14 +38,21 @@ public final class ExcessSearches {
 
     /** As {@link SequenceEnd#findExcess}, but with no answer if it is not wanted when its turn comes. */
     public void add(SequenceEnd end, boolean readsRecords, BooleanSupplier isWanted, Consumer<Result<Integer>> then) {
-        waiting.add(new Search(end, readsRecords, isWanted, then));
+        waiting.add(new Search(
+                end.partition(), answer -> end.findExcess(ports.log(), readsRecords, answer), isWanted, then));
+        startSome();
+    }
+
+    /** The same for {@link SequenceEnd#fenceAndFindExcess}. */
+    public void addWithFence(SequenceEnd end, BooleanSupplier isWanted, Consumer<Result<Integer>> then) {
+        waiting.add(new Search(end.partition(), answer -> end.fenceAndFindExcess(ports.log(), answer), isWanted, then));
         startSome();
     }
 
     private void startSome() {
         while (running < MOST_AT_ONCE && !waiting.isEmpty()) {
             Search search = waiting.removeFirst();
-            Partition partition = search.end().partition();
+            Partition partition = search.partition();
             Outage outage = outages.get(partition);
             if (outage != null) {
                 outage.held().add(search);
@@ -81,7 +91,7 @@ public final class ExcessSearches {
 
     private void run(Search search, Consumer<Result<Integer>> first) {
         running++;
-        search.end().findExcess(ports.log(), search.readsRecords(), result -> {
+        search.call().accept(result -> {
             running--;
             first.accept(result);
             search.then().accept(result);

@@ -19,6 +19,9 @@ public record SequenceEnd(
         @Field(2) long producerId,
         @Field(3) long sequence,
         @Field(4) Position floor) {
+    /** A fence may fail for want of a transaction coordinator, which must not hold up a failover for good. */
+    private static final int FENCE_TRIES = 3;
+
     /**
      * Answers with how many more records the partition has.
      *
@@ -28,6 +31,29 @@ public record SequenceEnd(
         Position from = readsRecords && !floor.equals(Position.BEGINNING) ? floor : Position.END;
         log.traceProducer(
                 partition, producerId, from, result -> then.accept(result.map(trace -> excessIn(trace, log))));
+    }
+
+    /**
+     * The same, with no records read, after it has had the leader refuse any more if it can. The partition must have all the records up
+     * to this end, since a batch that begins before it is not refused.
+     */
+    public void fenceAndFindExcess(Log log, Consumer<Result<Integer>> then) {
+        fenceAndFindExcess(log, FENCE_TRIES, then);
+    }
+
+    private void fenceAndFindExcess(Log log, int tries, Consumer<Result<Integer>> then) {
+        int next = (int) (log.firstSequence() + sequence) & Integer.MAX_VALUE;
+        log.fenceProducer(
+                partition,
+                producerId,
+                next,
+                fenced -> findExcess(log, false, excess -> {
+                    if (fenced instanceof Result.Failed && excess instanceof Result.Ok && tries > 1) {
+                        fenceAndFindExcess(log, tries - 1, then);
+                    } else {
+                        then.accept(excess);
+                    }
+                }));
     }
 
     private int excessIn(ProducerTrace trace, Log log) {

@@ -319,6 +319,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
+            outer.log().fenceProducer(partition, producerId, sequence, whileAlive(then));
+        }
+
+        @Override
         public void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
             outer.log().recheck(partition, offset, lastBatch, whileAlive(then));
         }

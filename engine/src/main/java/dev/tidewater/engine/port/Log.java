@@ -262,6 +262,16 @@ public interface Log {
     void traceProducer(Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then);
 
     /**
+     * Has a partition's leader refuse every batch of a producer id that begins at this sequence or a higher one. It writes nothing.
+     * Only that broker knows of it, and only until it restarts. Sequences are compared as plain numbers, with no wrap.
+     *
+     * @param then is told {@code false} if this client may not do that, or the broker cannot
+     */
+    default void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
+        then.accept(Result.ok(false));
+    }
+
+    /**
      * Whether a partition is seen to have lost records that it had replicated. Retention, compaction, a clean change of leader and
      * another topic of the same name are no such loss. Like {@link #extent}, it needs a confirmed leader.
      */

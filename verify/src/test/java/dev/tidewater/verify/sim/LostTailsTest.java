@@ -2,11 +2,14 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,7 @@ class LostTailsTest extends StagedCounts {
             "lost the last commits in the journal of w1 (counts-0 has 1 of their records)";
     private static final String LOST_COMMITS =
             "lost the last commits in the journal of w1 (counts has 1 of their records)";
+    private static final Entry HELD_RESULT = new Entry(Codecs.STRING.encode("key"), Codecs.LONG.encode(3L), List.of());
 
     private final List<Callable<?>> heldBatches = new ArrayList<>();
     private boolean holdsBatches;
@@ -40,6 +45,8 @@ class LostTailsTest extends StagedCounts {
     private final List<Callable<?>> heldAppends = new ArrayList<>();
     private @Nullable Machine appendsHeldOf;
     private long unseenRestarts;
+    private int fencesToFail;
+    private Runnable beforeAFence = () -> {};
 
     @BeforeEach
     void start() {
@@ -265,6 +272,8 @@ class LostTailsTest extends StagedCounts {
         pass(15);
         assertRight(3);
 
+        // A leader that has fenced the producer would refuse the batch.
+        output().electUncleanly(0, (_, _) -> {});
         wake.run();
         heldBatches.getFirst().call();
         pass(120);
@@ -330,7 +339,70 @@ class LostTailsTest extends StagedCounts {
     }
 
     @Test
-    void aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled() throws Exception {
+    void aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled() {
+        killAWorkerAndLoseTheCommitOfItsHeldResult();
+        pass(6);
+
+        deliverTheHeldResult();
+        restart(cluster.controllers());
+        pass(120);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aFenceThatFailsIsTriedAgain() {
+        fencesToFail = 2;
+        tapTheControllers();
+
+        aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled();
+
+        assertThat(fencesToFail).isZero();
+    }
+
+    @Test
+    void aFailoverGoesOnIfNoFenceCanBePlacedAndTheRepeatIsReported() {
+        fencesToFail = Integer.MAX_VALUE;
+        tapTheControllers();
+        killAWorkerAndLoseTheCommitOfItsHeldResult();
+        pass(6);
+        assertRight(3);
+
+        deliverTheHeldResult();
+        pass(120);
+
+        assertReported(LOST_COMMITS_FOUND_LATE);
+    }
+
+    @Test
+    void aLostResultThatArrivesJustBeforeTheFenceStopsTheFailover() {
+        tapTheControllers();
+        beforeAFence = this::deliverTheHeldResult;
+        killAWorkerAndLoseTheCommitOfItsHeldResult();
+        pass(60);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void aPausedWorkersLostResultIsRefusedAfterOneElection() throws Exception {
+        Machine paused = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        assertRefusedAfterThePause(paused, () -> cutJournalsBackTo(kept));
+    }
+
+    @Test
+    void aPausedWorkersLostResultIsRefusedWhereABrokerCanLoseATailAndKeepItsLeaderEpoch() throws Exception {
+        unseenRestarts = 1;
+        Machine paused = workerBesideASpareUnderTappedControllers();
+        List<Long> kept = commitAndHoldTheResult();
+        assertRefusedAfterThePause(paused, () -> truncateJournals(kept));
+    }
+
+    /** The held result was on its way to a broker that did not lead during the failover, and so knows of no fence. */
+    @Test
+    void aLostResultThatIsHeldUpUntilItsOutputHasAnotherLeaderIsNotDoubled() throws Exception {
         Machine killed = workerBesideASpare();
         List<Long> kept = commitAndHoldTheResult();
         killed.kill();
@@ -338,6 +410,7 @@ class LostTailsTest extends StagedCounts {
         electInEveryJournal();
         pass(6);
 
+        output().electUncleanly(0, (_, _) -> {});
         List<Entry> three = new ArrayList<>();
         output().showRecords((_, entry) -> three.add(entry));
         output().writeIdempotently(heldProducerId, three.getLast());
@@ -433,6 +506,8 @@ class LostTailsTest extends StagedCounts {
         pass(15);
         assertRight(3);
 
+        // A leader that has fenced the producer would refuse the batch.
+        output().electUncleanly(0, (_, _) -> {});
         wake.run();
         heldBatches.getFirst().call();
         pass(120);
@@ -602,9 +677,39 @@ class LostTailsTest extends StagedCounts {
         cleanElectionsRetentionAndCompactionAreNoLoss();
     }
 
-    private Machine workerBesideASpareUnderTappedControllers() {
+    private void killAWorkerAndLoseTheCommitOfItsHeldResult() {
+        Machine killed = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        killed.kill();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+    }
+
+    private void deliverTheHeldResult() {
+        output().writeIdempotently(heldProducerId, HELD_RESULT);
+    }
+
+    private void assertRefusedAfterThePause(Machine paused, Runnable loseTheCommit) throws Exception {
+        Runnable wake = paused.loop().pause();
+        loseTheCommit.run();
+        pass(15);
+        assertRight(3);
+
+        wake.run();
+        heldBatches.getFirst().call();
+        pass(120);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    private void tapTheControllers() {
         cluster.tap(this::holdingBatches);
         restart(cluster.controllers());
+    }
+
+    private Machine workerBesideASpareUnderTappedControllers() {
+        tapTheControllers();
         return workerBesideASpare();
     }
 
@@ -674,6 +779,17 @@ class LostTailsTest extends StagedCounts {
                     if (machine.equals(appendsHeldOf) && method.getName().equals("append")) {
                         heldAppends.add(() -> method.invoke(ports.log(), arguments));
                         return null;
+                    }
+                    if (method.getName().equals("fenceProducer")
+                            && arguments[0].equals(new Partition(COUNTS.topic(), 0))) {
+                        beforeAFence.run();
+                        if (fencesToFail > 0) {
+                            fencesToFail--;
+                            Consumer.class
+                                    .getMethod("accept", Object.class)
+                                    .invoke(arguments[3], Result.failed(Result.Fault.UNAVAILABLE, "no coordinator"));
+                            return null;
+                        }
                     }
                     return method.getName().equals("unseenRestarts")
                             ? unseenRestarts

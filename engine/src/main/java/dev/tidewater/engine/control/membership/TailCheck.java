@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -36,7 +38,8 @@ import java.util.stream.Collectors;
  *
  * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
  * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
- * election, the outputs are asked again until nothing can still arrive.
+ * election there is a second round, once the finisher is done, in which each output's leader is first made to refuse the term's
+ * producer. Another leader would not know of that, so the outputs are then asked again until nothing can still arrive.
  */
 final class TailCheck {
     private static final int TIMEOUTS_OF_PATIENCE = 2;
@@ -57,6 +60,8 @@ final class TailCheck {
     private boolean commitsAreMissing;
     private boolean afterAnElection;
     private int timeoutsWaited;
+    private boolean published;
+    private boolean isSecondRound;
     private boolean done;
     private long doneMillis;
 
@@ -121,6 +126,12 @@ final class TailCheck {
         }
     }
 
+    /** The outputs have all that the journal holds. */
+    void onPublished() {
+        published = true;
+        fenceIfDue();
+    }
+
     void onJoin(Message.Join join) {
         lastBatches.ifPresent(wait -> wait.onJoin(join));
     }
@@ -140,10 +151,35 @@ final class TailCheck {
         return lastBatches.flatMap(LastBatches::problem);
     }
 
+    private void fenceIfDue() {
+        if (!done
+                || !published
+                || isSecondRound
+                || !mayShowALossYet()
+                || answered.isEmpty()
+                || context.state().tails().isAccepted(admission.term())) {
+            return;
+        }
+        isSecondRound = true;
+        done = false;
+        // Any that are left have been refusing for long enough.
+        timeoutsWaited = unanswered.isEmpty() ? 0 : timeoutsWaited;
+        answered.forEach(end -> unanswered.put(end.partition(), end));
+        answered.clear();
+        askAll();
+    }
+
+    /** Tells whether the round that is under way now has ended. */
+    private BooleanSupplier roundIsOver() {
+        boolean wasSecondRound = isSecondRound;
+        return () -> done || isSecondRound != wasSecondRound;
+    }
+
     private void askAll() {
-        awaitAnswers();
+        BooleanSupplier isOver = roundIsOver();
+        awaitAnswers(isOver);
         List.copyOf(unanswered.values())
-                .forEach(end -> ask(end, new Backoff(context.ports().loop())));
+                .forEach(end -> ask(end, isOver, new Backoff(context.ports().loop())));
     }
 
     /** An output that holds up the failover for longer than a search should take. */
@@ -197,12 +233,15 @@ final class TailCheck {
         return new LoggedTails.Unchecked(admission.term(), admission.info().id(), end, lateSinceMillis, hasAnswered);
     }
 
-    private void awaitAnswers() {
+    private void awaitAnswers(BooleanSupplier isOver) {
         context.ports().loop().schedule(context.settings().failureTimeout(), () -> {
+            if (isOver.getAsBoolean()) {
+                return;
+            }
             if (++timeoutsWaited >= TIMEOUTS_OF_PATIENCE && canDoWithoutTheRest()) {
                 conclude();
-            } else if (!done) {
-                awaitAnswers();
+            } else {
+                awaitAnswers(isOver);
             }
         });
     }
@@ -217,10 +256,10 @@ final class TailCheck {
         unanswered.put(partition, new SequenceEnd(partition, admission.producerId(), sequence, floor));
     }
 
-    private void ask(SequenceEnd end, Backoff backoff) {
-        searches.add(end, afterAnElection, () -> !done, result -> {
+    private void ask(SequenceEnd end, BooleanSupplier isOver, Backoff backoff) {
+        Consumer<Result<Integer>> then = result -> {
             switch (result) {
-                case Result<Integer> _ when done -> {}
+                case Result<Integer> _ when isOver.getAsBoolean() -> {}
                 case Result.Ok<Integer>(Integer records) -> onAnswer(end, records);
                 case Result.Failed<Integer> failed -> {
                     if (failed.fault() == Result.Fault.REFUSED) {
@@ -228,10 +267,15 @@ final class TailCheck {
                     } else {
                         refusing.remove(end.partition());
                     }
-                    backoff.retry(failed.detail(), () -> ask(end, backoff));
+                    backoff.retry(failed.detail(), () -> ask(end, isOver, backoff));
                 }
             }
-        });
+        };
+        if (isSecondRound) {
+            searches.addWithFence(end, () -> !isOver.getAsBoolean(), then);
+        } else {
+            searches.add(end, afterAnElection, () -> !isOver.getAsBoolean(), then);
+        }
     }
 
     private void onAnswer(SequenceEnd end, int records) {
@@ -262,6 +306,7 @@ final class TailCheck {
                     .decide(new ControlEvent.CommitsLost(new LoggedTails.LostCommits(
                             admission.term(), admission.info().id(), evidence)));
         }
+        fenceIfDue();
         onDone.run();
     }
 }

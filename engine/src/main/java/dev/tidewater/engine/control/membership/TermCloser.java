@@ -293,6 +293,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         tail.start(countElections(), heard.isGone(), new LastBatches.Fences(offset, ownFenceOffset));
         finisher.finish(gapOffset.orElse(offset), offset == ownFenceOffset && gapOffset.isEmpty(), () -> {
             endOffset = Optional.of(offset);
+            tail.onPublished();
             endIfReady();
         });
         if (publisher.backlogBytes() > 0) {

@@ -385,6 +385,14 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
+        call(partition, then, (leader, answer) -> {
+            leader.fence(producerId, sequence);
+            answer.accept(Result.ok(true));
+        });
+    }
+
+    @Override
     public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
         Partition partition = receipt.partition();
         callConfirmed(

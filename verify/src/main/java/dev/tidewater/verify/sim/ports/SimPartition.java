@@ -18,7 +18,9 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +61,9 @@ public final class SimPartition {
 
     /** For each earlier leader epoch, where the first later one begins in this log. */
     private final List<Long> epochEnds = new ArrayList<>();
+
+    /** The lowest sequence that this leader refuses, for each producer that it has fenced. */
+    private final Map<Long, Integer> fences = new HashMap<>();
 
     private long firstLostOffset = Long.MAX_VALUE;
     private int lastUncleanEpoch = -1;
@@ -184,6 +189,10 @@ public final class SimPartition {
                 return;
             }
         }
+        if (fences.containsKey(producerId) && firstSequence >= fences.get(producerId)) {
+            then.accept(Result.failed(Result.Fault.OUT_OF_SEQUENCE, name + " has fenced producer " + producerId));
+            return;
+        }
         if (!known.isEmpty() && firstSequence != ((known.getFirst().lastSequence() + 1) & Integer.MAX_VALUE)) {
             world.coverage().reached(Situation.BATCH_OUT_OF_SEQUENCE);
             then.accept(Result.failed(Result.Fault.OUT_OF_SEQUENCE, name + " does not expect " + firstSequence));
@@ -200,6 +209,10 @@ public final class SimPartition {
         batches.add(batch);
         acknowledge(batch, then);
         replicateSoon();
+    }
+
+    void fence(long producerId, int firstRefused) {
+        fences.merge(producerId, firstRefused, Math::min);
     }
 
     long nowMillis() {
@@ -309,6 +322,7 @@ public final class SimPartition {
         epochEnds.replaceAll(end -> Math.min(end, writtenEnd()));
         epochEnds.add(writtenEnd());
         writers.clear();
+        fences.clear();
         replicateSoon();
     }
 
@@ -357,6 +371,7 @@ public final class SimPartition {
 
     /** As a broker of Kafka 3.9 can after a crash. It knows only the producers whose batches it still has. */
     public void restartInTheSameEpoch() {
+        fences.clear();
         producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
     }
 
@@ -373,6 +388,7 @@ public final class SimPartition {
 
     /** As after an unclean election: it loses the batches that end after an offset, replicated though they were. */
     public void truncate(long offset) {
+        fences.clear();
         long end = extent().end();
         batches.subList(firstEndingAfter(batches, offset), batches.size()).clear();
         replicatedBatches = Math.min(replicatedBatches, batches.size());
