@@ -6,6 +6,7 @@ import dev.tidewater.engine.commit.Receipts;
 import dev.tidewater.engine.commit.SequenceEnd;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LateEnds;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedTails;
 import dev.tidewater.engine.control.log.Tenure;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -35,7 +38,8 @@ import java.util.stream.Collectors;
  *
  * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
  * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
- * election, the outputs are asked again until nothing can still arrive.
+ * election there is a second round, once the finisher is done, in which each output's leader is first made to refuse the term's
+ * producer. Another leader would not know of that, so the outputs are then asked again until nothing can still arrive.
  */
 final class TailCheck {
     private static final int TIMEOUTS_OF_PATIENCE = 2;
@@ -56,7 +60,10 @@ final class TailCheck {
     private boolean commitsAreMissing;
     private boolean afterAnElection;
     private int timeoutsWaited;
+    private boolean published;
+    private boolean isSecondRound;
     private boolean done;
+    private long doneMillis;
 
     TailCheck(LeaderContext context, Admission admission, ExcessSearches searches, Runnable onDone) {
         this.searches = searches;
@@ -119,6 +126,12 @@ final class TailCheck {
         }
     }
 
+    /** The outputs have all that the journal holds. */
+    void onPublished() {
+        published = true;
+        fenceIfDue();
+    }
+
     void onJoin(Message.Join join) {
         lastBatches.ifPresent(wait -> wait.onJoin(join));
     }
@@ -127,15 +140,46 @@ final class TailCheck {
         lastBatches.ifPresent(wait -> wait.onDisconnect(peer));
     }
 
-    /** Why it has not begun to ask, if that holds up the failover. */
+    /** What holds up the failover, other than an output that does not answer. */
     Optional<String> describeWait() {
+        if (awaitsRoom()) {
+            return Optional.of(
+                    "has no room to watch more outputs for the late results of failed workers. It goes on by itself"
+                            + " once those of earlier failovers are too old to arrive. To risk repeated results that are not"
+                            + " reported instead, run 'tidewater accept-loss'");
+        }
         return lastBatches.flatMap(LastBatches::problem);
     }
 
+    private void fenceIfDue() {
+        if (!done
+                || !published
+                || isSecondRound
+                || !mayShowALossYet()
+                || answered.isEmpty()
+                || context.state().tails().isAccepted(admission.term())) {
+            return;
+        }
+        isSecondRound = true;
+        done = false;
+        // Any that are left have been refusing for long enough.
+        timeoutsWaited = unanswered.isEmpty() ? 0 : timeoutsWaited;
+        answered.forEach(end -> unanswered.put(end.partition(), end));
+        answered.clear();
+        askAll();
+    }
+
+    /** Tells whether the round that is under way now has ended. */
+    private BooleanSupplier roundIsOver() {
+        boolean wasSecondRound = isSecondRound;
+        return () -> done || isSecondRound != wasSecondRound;
+    }
+
     private void askAll() {
-        awaitAnswers();
+        BooleanSupplier isOver = roundIsOver();
+        awaitAnswers(isOver);
         List.copyOf(unanswered.values())
-                .forEach(end -> ask(end, new Backoff(context.ports().loop())));
+                .forEach(end -> ask(end, isOver, new Backoff(context.ports().loop())));
     }
 
     /** An output that holds up the failover for longer than a search should take. */
@@ -146,44 +190,58 @@ final class TailCheck {
     }
 
     boolean letsTheTermEnd() {
-        return done && !context.state().tails().awaitsAcceptance(admission.term());
+        return done && !context.state().tails().awaitsAcceptance(admission.term()) && !awaitsRoom();
     }
 
-    /** Logs what is to be watched once the term has ended, and returns the outputs to ask again for which the log has no room. */
-    List<LoggedTails.Unchecked> handOver(List<Receipt> finishers) {
+    /** Logs what is to be watched once the term has ended. */
+    void handOver(List<Receipt> finishers) {
+        LoggedTails tails = context.state().tails();
         finishers.forEach(receipts::add);
         List<Receipt> unwatched = receipts.all().stream()
-                .filter(receipt -> !context.state().tails().isWatched(receipt))
+                .filter(receipt -> !tails.isWatched(receipt))
                 .toList();
-        boolean mayShowALossYet = afterAnElection && !commitsAreMissing && excess.isEmpty();
-        long lateSinceMillis = mayShowALossYet ? context.ports().log().nowMillis() : 0;
-        List<LoggedTails.Unchecked> unchecked = new ArrayList<>();
-        unanswered.values().stream()
-                .limit(context.state().tails().roomForUnchecked())
-                .forEach(end -> unchecked.add(leave(end, lateSinceMillis, false)));
-        List<LoggedTails.Unchecked> again = mayShowALossYet
-                ? answered.stream()
+        long lateSinceMillis = mayShowALossYet() ? doneMillis : 0;
+        List<LoggedTails.Unchecked> unchecked = unanswered.values().stream()
+                .limit(tails.roomForUnchecked())
+                .map(end -> leave(end, lateSinceMillis, false))
+                .toList();
+        List<LateEnds> late = mayShowALossYet() && tails.hasRoomForLate(answered.size())
+                ? LateEnds.pack(answered.stream()
                         .map(end -> leave(end, lateSinceMillis, true))
-                        .toList()
+                        .toList())
                 : List.of();
-        int room = Math.clamp((long) context.state().tails().roomForAnswered() - unchecked.size(), 0, again.size());
-        unchecked.addAll(again.subList(0, room));
-        if (!unwatched.isEmpty() || !unchecked.isEmpty()) {
-            context.decisions().decide(new ControlEvent.TailsLeft(unwatched, unchecked));
+        if (!unwatched.isEmpty() || !unchecked.isEmpty() || !late.isEmpty()) {
+            context.decisions()
+                    .decide(new ControlEvent.TailsLeft(unwatched, unchecked, List.of(), List.of(), late, List.of()));
         }
-        return again.subList(room, again.size());
+    }
+
+    private boolean mayShowALossYet() {
+        return afterAnElection && !commitsAreMissing && excess.isEmpty();
+    }
+
+    /** What the control log does not hold, the next leader would not ask again. */
+    private boolean awaitsRoom() {
+        LoggedTails tails = context.state().tails();
+        return done
+                && mayShowALossYet()
+                && !tails.hasRoomForLate(answered.size())
+                && !tails.isAccepted(admission.term());
     }
 
     private LoggedTails.Unchecked leave(SequenceEnd end, long lateSinceMillis, boolean hasAnswered) {
         return new LoggedTails.Unchecked(admission.term(), admission.info().id(), end, lateSinceMillis, hasAnswered);
     }
 
-    private void awaitAnswers() {
+    private void awaitAnswers(BooleanSupplier isOver) {
         context.ports().loop().schedule(context.settings().failureTimeout(), () -> {
+            if (isOver.getAsBoolean()) {
+                return;
+            }
             if (++timeoutsWaited >= TIMEOUTS_OF_PATIENCE && canDoWithoutTheRest()) {
                 conclude();
-            } else if (!done) {
-                awaitAnswers();
+            } else {
+                awaitAnswers(isOver);
             }
         });
     }
@@ -198,10 +256,10 @@ final class TailCheck {
         unanswered.put(partition, new SequenceEnd(partition, admission.producerId(), sequence, floor));
     }
 
-    private void ask(SequenceEnd end, Backoff backoff) {
-        searches.add(end, afterAnElection, () -> !done, result -> {
+    private void ask(SequenceEnd end, BooleanSupplier isOver, Backoff backoff) {
+        Consumer<Result<Integer>> then = result -> {
             switch (result) {
-                case Result<Integer> _ when done -> {}
+                case Result<Integer> _ when isOver.getAsBoolean() -> {}
                 case Result.Ok<Integer>(Integer records) -> onAnswer(end, records);
                 case Result.Failed<Integer> failed -> {
                     if (failed.fault() == Result.Fault.REFUSED) {
@@ -209,10 +267,15 @@ final class TailCheck {
                     } else {
                         refusing.remove(end.partition());
                     }
-                    backoff.retry(failed.detail(), () -> ask(end, backoff));
+                    backoff.retry(failed.detail(), () -> ask(end, isOver, backoff));
                 }
             }
-        });
+        };
+        if (isSecondRound) {
+            searches.addWithFence(end, () -> !isOver.getAsBoolean(), then);
+        } else {
+            searches.add(end, afterAnElection, () -> !isOver.getAsBoolean(), then);
+        }
     }
 
     private void onAnswer(SequenceEnd end, int records) {
@@ -232,6 +295,7 @@ final class TailCheck {
             return;
         }
         done = true;
+        doneMillis = context.ports().log().nowMillis();
         if (commitsAreMissing || !excess.isEmpty()) {
             String evidence = excess.isEmpty()
                     ? "it lacks commits that are known to have counted"
@@ -242,6 +306,7 @@ final class TailCheck {
                     .decide(new ControlEvent.CommitsLost(new LoggedTails.LostCommits(
                             admission.term(), admission.info().id(), evidence)));
         }
+        fenceIfDue();
         onDone.run();
     }
 }
