@@ -18,7 +18,7 @@ An interval join takes records one by one. An instant's first record is stored a
 
 It costs a second write of each record of a large instant, and two more reads and an encoding of each partner in an interval join. The operators have new states, whose names end in `-sorted`, `-others` and `-progress`.
 
-It does not cover code that makes over 8 MB of 512 small records. A timer that a function sets in the past can now fire between two portions of an instant, at a place that the records alone decide.
+It did not cover code that makes over 8 MB of 512 small records, which is [TC2](bug-TC2-small-records-with-large-results.md). A timer that a function sets in the past can now fire between two portions of an instant, at a place that the records alone decide.
 
 ## Test
 `LargeInstantsTest`, whose eight large cases fail without the fix. On real processes the first reproduction now counts all its users.

@@ -14,6 +14,11 @@ public interface Context extends KeyState {
 
     Timers timers();
 
+    /** How many bytes this call has written and emitted. It may make 8 MB, so a function with more to do can set a timer for the rest. */
+    default long bytesSoFar() {
+        return 0;
+    }
+
     /**
      * Asks another system, and returns its answer. The function waits here, while the events of other keys go on. The key's
      * next call starts only when this one has taken effect.

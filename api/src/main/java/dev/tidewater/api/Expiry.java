@@ -205,6 +205,11 @@ final class Expiry {
         }
 
         @Override
+        public long bytesSoFar() {
+            return plain.bytesSoFar();
+        }
+
+        @Override
         public <Q, A> A call(Service<Q, A> service, Q request) {
             return plain.call(service, request);
         }

@@ -150,6 +150,11 @@ final class Processing<K, V, R> implements Operator<K, V> {
         }
 
         @Override
+        public long bytesSoFar() {
+            return plain.bytesSoFar();
+        }
+
+        @Override
         public Timers timers() {
             return plain.timers();
         }

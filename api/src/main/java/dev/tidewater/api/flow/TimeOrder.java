@@ -50,16 +50,23 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         /** Whether an earlier call may have left a record half done. */
         final boolean resumes;
 
+        private final Context context;
         private int items;
         private long bytes;
 
-        Budget(boolean resumes) {
+        Budget(boolean resumes, Context context) {
             this.resumes = resumes;
+            this.context = context;
+        }
+
+        /** A small record can have a large result, or rewrite a large value. */
+        boolean hasMadeEnough() {
+            return context.bytesSoFar() > MOST_BYTES_PER_CALL;
         }
 
         boolean take(long itemBytes) {
             bytes += itemBytes;
-            return ++items == 1 || (items <= MOST_ITEMS_PER_CALL && bytes <= MOST_BYTES_PER_CALL);
+            return ++items == 1 || (items <= MOST_ITEMS_PER_CALL && bytes <= MOST_BYTES_PER_CALL && !hasMadeEnough());
         }
     }
 
@@ -157,7 +164,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     private void release(K key, long millis, Context context) {
         MapState<Position, V> arrived = context.state(waiting);
         MapState<byte[], V> ordered = context.state(sorted);
-        Portion<Position, V> portion = portionOf(arrived.scan(Position.firstOf(millis), Position.firstOf(millis + 1)));
+        Portion<Position, V> portion =
+                portionOf(arrived.scan(Position.firstOf(millis), Position.firstOf(millis + 1)), context);
         List<Map.Entry<byte[], V>> records = new ArrayList<>();
         for (Map.Entry<Position, V> entry : portion.entries()) {
             arrived.remove(entry.getKey());
@@ -178,7 +186,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             isDone = rest.isEmpty();
         } else {
             Portion<byte[], V> next =
-                    portionOf(ordered.scan(Codecs.LONG.encode(millis), Codecs.LONG.encode(millis + 1)));
+                    portionOf(ordered.scan(Codecs.LONG.encode(millis), Codecs.LONG.encode(millis + 1)), context);
             int passed = passOn(key, next.entries(), true, context);
             next.entries().subList(0, passed).forEach(entry -> ordered.remove(entry.getKey()));
             isDone = next.isLast() && passed == next.entries().size();
@@ -193,8 +201,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     /** Returns how many of the records the operator is done with. */
     private int passOn(K key, List<Map.Entry<byte[], V>> records, boolean resumes, Context context) {
-        Budget budget = new Budget(resumes);
+        Budget budget = new Budget(resumes, context);
         for (int i = 0; i < records.size(); i++) {
+            if (i > 0 && budget.hasMadeEnough()) {
+                return i;
+            }
             V value = records.get(i).getValue();
             if (!(operator instanceof Arranging<K, V> arranging)) {
                 operator.accept(key, value, context);
@@ -205,9 +216,9 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         return records.size();
     }
 
-    private <P> Portion<P, V> portionOf(Scan<Map.Entry<P, V>> scan) {
+    private <P> Portion<P, V> portionOf(Scan<Map.Entry<P, V>> scan, Context context) {
         List<Map.Entry<P, V>> entries = new ArrayList<>();
-        Budget budget = new Budget(false);
+        Budget budget = new Budget(false, context);
         for (Map.Entry<P, V> entry : scan) {
             if (!budget.take(waiting.valueCodec().encode(entry.getValue()).length)) {
                 return new Portion<>(entries, false);

@@ -29,7 +29,11 @@ public final class JournalReplay {
 
     /** @param account is charged for the sections, and can make the pass wait */
     private record Want(
-            Span span, SpanBudget.@Nullable Account account, List<byte[]> sections, Consumer<List<byte[]>> then) {
+            Span span,
+            SpanBudget.@Nullable Account account,
+            List<byte[]> sections,
+            Consumer<List<byte[]>> then,
+            Runnable ifGone) {
         void add(byte[] section) {
             sections.add(section);
             if (account != null) {
@@ -59,17 +63,17 @@ public final class JournalReplay {
 
     /** Answers with the span's sections, oldest first; or never, if the span is garbage and the asker out of date. */
     public void read(Span span, Consumer<List<byte[]>> then) {
-        read(span, null, then);
+        read(span, null, then, () -> {});
     }
 
-    /** The same, within a budget. Once the account is closed, there may be no answer. */
-    void read(Span span, SpanBudget.@Nullable Account account, Consumer<List<byte[]>> then) {
+    /** The same, within a budget. Once the account is closed, there may be no answer. It says if the span has been trimmed. */
+    void read(Span span, SpanBudget.@Nullable Account account, Consumer<List<byte[]>> then, Runnable ifGone) {
         gathering
                 .computeIfAbsent(span.term(), term -> {
                     ports.loop().schedule(0, () -> scan(Objects.requireNonNull(gathering.remove(term))));
                     return new ArrayList<>();
                 })
-                .add(new Want(span, account, new ArrayList<>(), then));
+                .add(new Want(span, account, new ArrayList<>(), then, ifGone));
     }
 
     /** Runs an action only if the journal answers, and has not been trimmed past any of these spans. */
@@ -113,10 +117,14 @@ public final class JournalReplay {
             @Override
             public void onTrimmed() {
                 // Only the span that the scan began with is known to be gone. The others start again.
-                if (wants.removeIf(want -> want.span().equals(first))) {
-                    LOG.info("Gave up reading {} from {}, which has been trimmed", first, journal);
+                for (Want want : wants) {
+                    if (want.span().equals(first)) {
+                        LOG.info("Gave up reading {} from {}, which has been trimmed", first, journal);
+                        want.ifGone().run();
+                    } else {
+                        read(want.span(), want.account(), want.then(), want.ifGone());
+                    }
                 }
-                wants.forEach(want -> read(want.span(), want.account(), want.then()));
             }
         });
     }

@@ -177,6 +177,9 @@ public final class RangeState {
         workingSet.stop();
         restore.stop();
         runs.stop();
+        if (spanCopy != null) {
+            spanCopy.freeze();
+        }
     }
 
     public void close() {

@@ -9,11 +9,13 @@ import java.util.SequencedSet;
 /**
  * Bounds the memory of inherited spans, which stay there until the store has their runs. One worker can be given the ranges of
  * hundreds. Once it is full, only the range that began first goes on bringing its spans, so they still all arrive in the end.
+ * If that is a released epoch, so does the first that is at work, since the released one may be kept until those have landed.
  */
 public final class SpanBudget {
     /** What one range holds. */
     final class Account {
         private long bytes;
+        private boolean frozen;
 
         long bytes() {
             return bytes;
@@ -29,19 +31,27 @@ public final class SpanBudget {
         }
 
         boolean mayGrow() {
-            return isOpen() && (heldBytes < limitBytes || accounts.getFirst() == this);
+            return isOpen() && (heldBytes < limitBytes || accounts.getFirst() == this || isFirstAtWork());
+        }
+
+        private boolean isFirstAtWork() {
+            return accounts.stream().filter(it -> !it.frozen).findFirst().orElse(null) == this;
+        }
+
+        /** Its epoch has been released. */
+        void freeze() {
+            frozen = true;
+            wakeWaiters();
         }
 
         void close() {
             if (accounts.remove(this)) {
                 heldBytes -= bytes;
-                List<Runnable> woken = waiters;
-                waiters = new ArrayList<>();
-                woken.forEach(Runnable::run);
+                wakeWaiters();
             }
         }
 
-        /** Of any account, since only that can let this one grow again. */
+        /** Of any account, or its freezing, since only those can let this one grow again. */
         void afterNextClosing(Runnable action) {
             waiters.add(action);
         }
@@ -60,5 +70,11 @@ public final class SpanBudget {
     Account open() {
         accounts.add(new Account());
         return accounts.getLast();
+    }
+
+    private void wakeWaiters() {
+        List<Runnable> woken = waiters;
+        waiters = new ArrayList<>();
+        woken.forEach(Runnable::run);
     }
 }

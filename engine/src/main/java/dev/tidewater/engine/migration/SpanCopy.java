@@ -44,6 +44,7 @@ final class SpanCopy {
     private int awaited;
     private boolean replayed;
     private boolean complete;
+    private boolean frozen;
 
     private SpanCopy(
             Facilities facilities,
@@ -81,6 +82,11 @@ final class SpanCopy {
         }
         boolean large = account.bytes() > facilities.settings().snapshotJournalBytes();
         return replayed ? large || !complete : large && uploadsFail.getAsBoolean();
+    }
+
+    void freeze() {
+        frozen = true;
+        account.freeze();
     }
 
     /** The spans have left memory, or are no longer wanted. */
@@ -131,6 +137,9 @@ final class SpanCopy {
                 if (account.isOpen()) {
                     release();
                     account = facilities.spans().open();
+                    if (frozen) {
+                        account.freeze();
+                    }
                     bringNext();
                 }
             });
@@ -182,6 +191,6 @@ final class SpanCopy {
         facilities.ports().witness().saw(Rare.SPAN_READ_FROM_JOURNAL);
         facilities.tally().twinReads++;
         replayed = true;
-        facilities.replay().read(span, account, arrive);
+        facilities.replay().read(span, account, arrive, this::release);
     }
 }

@@ -86,6 +86,67 @@ class LargeInstantsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"NONE", "CRASH", "MOVE"})
+    void aJoinAsOfMayMakeALargeResultOfEachSmallRecord(Disruption disruption) {
+        Rig rig = new Rig(
+                disruption,
+                pipeline -> pipeline.from(topic("left"))
+                        .byKey()
+                        .joinAsOf("j", pipeline.table(topic("right")), (order, row) -> order + row.orElse(""))
+                        .to(OUT));
+
+        rig.send("right", "k", KILOBYTE.repeat(20), 4);
+        rig.harness.atOnce(() -> IntStream.range(0, 500).forEach(i -> rig.send("left", "k", i + " ", 5)));
+        rig.watermark(100);
+
+        assertThat(rig.results().stream().map(result -> result.split(" ")[1]))
+                .containsExactlyElementsOf(
+                        IntStream.range(0, 500).mapToObj(String::valueOf).toList());
+    }
+
+    @Test
+    void soMayAnIntervalJoinOfEachSmallPair() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(topic("left"))
+                        .byKey()
+                        .intervalJoin(
+                                "j",
+                                pipeline.from(topic("right")).byKey(),
+                                ofMillis(-5),
+                                ofMillis(5),
+                                (left, right) -> left + right + KILOBYTE.repeat(20))
+                        .to(OUT));
+
+        rig.harness.atOnce(() -> IntStream.range(0, 500).forEach(i -> rig.send("left", "k", i + " ", 5)));
+        rig.send("right", "k", "r", 6).watermark(100);
+
+        List<String> results = rig.results();
+        assertThat(results.size()).isEqualTo(500).isEqualTo(Set.copyOf(results).size());
+    }
+
+    @Test
+    void eachSmallRecordMayRewriteALargeAggregate() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(topic("left"))
+                        .byKey()
+                        .inTimeOrder()
+                        .reduce("r", (sum, value) -> sum + value)
+                        .map(sum -> String.valueOf(sum.length()))
+                        .to(OUT));
+
+        rig.send("left", "k", KILOBYTE.repeat(20), 4);
+        rig.harness.atOnce(() -> IntStream.range(0, 500).forEach(_ -> rig.send("left", "k", "y", 5)));
+        rig.watermark(100);
+
+        assertThat(rig.results())
+                .containsExactlyElementsOf(IntStream.rangeClosed(20_000, 20_500)
+                        .mapToObj(length -> "k " + length)
+                        .toList());
+    }
+
     private static void intervalJoin(Pipeline pipeline) {
         pipeline.from(topic("left"))
                 .byKey()

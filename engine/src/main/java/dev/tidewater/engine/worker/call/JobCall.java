@@ -335,6 +335,11 @@ public final class JobCall<K, V> implements Context {
     }
 
     @Override
+    public long bytesSoFar() {
+        return key == null ? emissions.bytes() : bytesMadeFor(key);
+    }
+
+    @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
         return keyState().state(spec);
     }
@@ -474,9 +479,11 @@ public final class JobCall<K, V> implements Context {
     }
 
     private boolean isTooLarge(CachedKey key) {
-        int keyLength = key.bytes().length;
-        return keyLength + emissions.bytes() + access.writes().bytes() + timers.bytes(keyLength)
-                > Settings.MOST_EVENT_BYTES;
+        return key.bytes().length + bytesMadeFor(key) > Settings.MOST_EVENT_BYTES;
+    }
+
+    private long bytesMadeFor(CachedKey key) {
+        return emissions.bytes() + access.writes().bytes() + timers.bytes(key.bytes().length);
     }
 
     /** Any sender can choose such a key, so what fails for its size is a bad record and no fault of the job. */
