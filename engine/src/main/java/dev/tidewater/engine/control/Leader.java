@@ -71,6 +71,7 @@ final class Leader implements Exchange.Handler {
     private final HungCalls hungCalls;
     private final Planning planning;
     private final StoreAudit audit;
+    private final ControlCopies copies;
     private final Collector collector;
     private final UnusedJournals unusedJournals;
     private final Markers markers;
@@ -97,6 +98,7 @@ final class Leader implements Exchange.Handler {
         this.challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
+        this.copies = new ControlCopies(context);
         this.collector = new Collector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.unusedJournals = new UnusedJournals(context, admissions::isTaken);
@@ -104,7 +106,7 @@ final class Leader implements Exchange.Handler {
         this.detector = new FailureDetector(context, roster, admissions, audit::hasFoundLosses, this::fence);
         this.closingTerms = new ClosingTerms(context);
         this.stuck = new StuckWorkers(context);
-        this.hungCalls = new HungCalls(context, roster, stuck);
+        this.hungCalls = new HungCalls(context, roster, stuck, copies);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
@@ -136,9 +138,8 @@ final class Leader implements Exchange.Handler {
 
     static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
         Leader leader = new Leader(context, id, scaling, generation);
-        ControlCopies copies = new ControlCopies(leader.context);
         context.decisions().beforeEach(event -> {
-            copies.onEvent(event);
+            leader.copies.onEvent(event);
             leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
         });
@@ -147,7 +148,7 @@ final class Leader implements Exchange.Handler {
         leader.challenges.start();
         leader.journal.start();
         leader.lostTails.start();
-        copies.start();
+        leader.copies.start();
         leader.repeats.start();
         leader.collector.start();
         leader.savepoints.start();

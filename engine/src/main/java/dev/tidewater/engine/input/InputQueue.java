@@ -195,6 +195,12 @@ public final class InputQueue {
         return rule == null ? Optional.empty() : rule.futureRecord();
     }
 
+    /** Whether any of its keys has a watermark that comes from beyond this offset. In a joined range, some may be ahead of its reads. */
+    public boolean hasReadPast(long offset) {
+        return readOffset > offset
+                || (start != null && start.leads().stream().anyMatch(lead -> lead.offset() > offset));
+    }
+
     /** See {@link WatermarkRule#awaitsCommit}. */
     public boolean awaitsCommit() {
         return rule != null && rule.awaitsCommit();

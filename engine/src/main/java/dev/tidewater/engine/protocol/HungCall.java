@@ -16,6 +16,10 @@ import java.util.stream.Collectors;
  * @param ahead whether it did that ahead of its turn, on state that earlier calls could still change. Then only that is forbidden
  * @param pauseMillis unless it is 0, the call is run again by itself after this long, since those processes may have been killed
  * @param lifted whether the call may be run after all, so that all that is left is that its record gives no time
+ * @param inquiry unless it is 0, ranges that have yet to read the record's time wait before it, and say so under this number. An
+ *     earlier build logged none, and its ranges passed the record without its time
+ * @param uncopied whether it is decided that the record gives no time, but ranges still wait until the store's copy of the control
+ *     state has that too
  */
 public record HungCall(
         @Field(1) CallSite site,
@@ -26,26 +30,20 @@ public record HungCall(
         @Field(value = 60, optional = true) boolean fatal,
         @Field(value = 61, optional = true) boolean ahead,
         @Field(value = 63, optional = true) long pauseMillis,
-        @Field(value = 140, optional = true) boolean lifted) {
+        @Field(value = 140, optional = true) boolean lifted,
+        @Field(value = 150, optional = true) long inquiry,
+        @Field(value = 151, optional = true) boolean uncopied) {
     private static final int FRAMES_IN_A_STATUS = 3;
 
     /** Each key whose view hangs costs a worker, and a reader chooses the keys. */
     private static final int KEYS_THAT_STOP_ALL_VIEWS = 3;
 
-    public HungCall(
-            CallSite site,
-            String build,
-            boolean inTimestamp,
-            long timeoutMillis,
-            List<String> stack,
-            boolean fatal,
-            boolean ahead,
-            long pauseMillis) {
-        this(site, build, inTimestamp, timeoutMillis, stack, fatal, ahead, pauseMillis, false);
+    public static HungCall timeless(CallSite site) {
+        return new HungCall(site, "", true, 0, List.of(), false, false, 0, true, 0, false);
     }
 
-    public static HungCall timeless(CallSite site) {
-        return new HungCall(site, "", true, 0, List.of(), false, false, 0, true);
+    public static HungCall timelessOnceCopied(CallSite site) {
+        return new HungCall(site, "", true, 0, List.of(), false, false, 0, true, 0, true);
     }
 
     /**
@@ -53,7 +51,20 @@ public record HungCall(
      * which events are late.
      */
     public Optional<HungCall> remainder() {
-        return inTimestamp && !isPause() ? Optional.of(timeless(site)) : Optional.empty();
+        if (uncopied) {
+            return Optional.of(this);
+        }
+        return withholdsTime() ? Optional.of(timeless(site)) : Optional.empty();
+    }
+
+    /** Whether ranges pass its record without its time. */
+    public boolean withholdsTime() {
+        return inTimestamp && !isPause() && !inquires() && !uncopied;
+    }
+
+    /** Whether it asks if any range has read its record's time. */
+    public boolean inquires() {
+        return inTimestamp && inquiry != 0;
     }
 
     /** Whether the other, once logged, would keep nothing more from being run than this does. */

@@ -52,4 +52,5 @@ public record Report(
         @Field(34) List<Checkpoint> fallbacks,
         @Field(90) List<Receipt> unjournaledReceipts,
         @Field(91) List<Partition> unreachedInputs,
-        @Field(95) List<LateCopy.Repeat> repeats) {}
+        @Field(95) List<LateCopy.Repeat> repeats,
+        @Field(150) List<UnreadTime> unreadTimes) {}

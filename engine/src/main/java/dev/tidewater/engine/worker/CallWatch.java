@@ -142,7 +142,10 @@ public final class CallWatch {
                                 JobFrames.of(frames),
                                 false,
                                 false,
-                                0)),
+                                0,
+                                false,
+                                admission.nonce(),
+                                false)),
                 glimpse.newestEpoch(),
                 exchange.job());
     }

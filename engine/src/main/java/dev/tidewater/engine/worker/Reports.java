@@ -115,7 +115,8 @@ final class Reports {
                 stored,
                 committer.unjournaledReceipts(),
                 unreachedInputs.partitions(),
-                committer.repeats());
+                committer.repeats(),
+                ranges.stream().flatMap(HeldRange::unreadTimes).toList());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

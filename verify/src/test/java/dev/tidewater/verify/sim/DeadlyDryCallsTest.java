@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.JobSchema;
@@ -33,12 +34,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two workers share a partition, so both run the function on a record that would move its watermark. */
 class DeadlyDryCallsTest extends StagedCounts {
     private static final String LATE = "late";
     private static final String EVE = "eve";
     private static final int KEYS = 20;
+    private static final CallSite EVES = CallSite.ofRecord(INPUT, new Partition(INPUT, 0), 1);
 
     /** What the function does for Eve, before it uses its context. */
     private final AtomicReference<Runnable> fate;
@@ -152,8 +156,95 @@ class DeadlyDryCallsTest extends StagedCounts {
         long late = only(LATE).extent().end();
         assertThat(restarts).isOne();
         assertThat(late + counts().size()).isEqualTo(2 + KEYS);
-        KnownBug.expectFailure(
-                "Y30", "late events", () -> assertThat(late).as("late events").isIn(0L, (long) KEYS));
+        assertThat(late).as("late events").isIn(0L, (long) KEYS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRangeWaitsBeforeATimeThatAnotherHasGoneByUntilAnUpgrade(int worker) {
+        hangOnlyOn(worker);
+
+        assertThat(counts().size()).as("no older event counts").isLessThanOrEqualTo(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("another has gone by that time"));
+        assertThat(order(new Remedy.SkipRecord(EVES, true, false)).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        cluster.deploy(() -> new Cluster.Build(cluster.job(), "mended", Assertions::fail), (_, _) -> {});
+        restart(cluster.workers());
+        pass(60);
+
+        assertAllAreLate();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void soDoesOneThatIsJoinedWithThatOtherUnderANewLeader(int worker) {
+        hangOnlyOn(worker);
+
+        rescaleToOne();
+        restart(cluster.machines());
+        pass(60);
+        assertThat(counts().size()).as("no older event counts").isLessThanOrEqualTo(2);
+        order(new Remedy.RetryRecord(EVES));
+        pass(60);
+
+        assertAllAreLate();
+    }
+
+    @Test
+    void noRangePassesARecordWithoutItsTimeWhileTheLossOfTheControlLogWouldUndoThat() {
+        ControlCopyOutage outage = new ControlCopyOutage(cluster);
+        restart(cluster.controllers());
+        pass(20);
+        outage.begin();
+        fate.set(this::hang);
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+        assertThat(counts()).hasSize(1);
+        assertThat(problems()).anyMatch(problem -> problem.contains("until the store has the decision"));
+
+        fate.set(() -> {});
+        order(new Remedy.RetryRecord(EVES));
+        restart(cluster.controllers());
+        pass(30);
+        assertThat(counts()).hasSize(1);
+        outage.end();
+        pass(30);
+
+        assertNoneIsLateUntilALaterRecord();
+    }
+
+    @Test
+    void aSkipByForceEndsThatWaitAndSaysWhatItRisks() {
+        hangOnlyOn(0);
+
+        RemedyAnswer answer = order(new Remedy.SkipRecord(EVES, true, true));
+        pass(60);
+
+        assertThat(answer.toString()).contains("may differ from it on which events are late");
+        assertThat(counts().size()
+                        + only(LATE).extent().end()
+                        + only(REJECTS).extent().end())
+                .isEqualTo(2 + KEYS);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void rangesAgreeOnWhatIsLateIfAPausedRecordIsSkippedThatOneHasPassed() {
+        hangOnlyOn(0);
+        fate.set(() -> {
+            if (restarts < 6) {
+                vanish();
+            }
+        });
+        order(new Remedy.RetryRecord(EVES));
+        for (int second = 0; second < 300 && !problems().toString().contains("after a pause"); second++) {
+            pass(1);
+        }
+        assertThat(problems()).anyMatch(problem -> problem.contains("after a pause"));
+
+        order(new Remedy.SkipRecord(EVES, true, false));
+        pass(600);
+
+        assertAllAreLate();
     }
 
     @Test
@@ -206,6 +297,26 @@ class DeadlyDryCallsTest extends StagedCounts {
 
         assertThat(counts()).hasSize(1 + KEYS);
         assertThat(only(REJECTS).extent().end()).isOne();
+        assertThat(problems()).isEmpty();
+    }
+
+    /** Leaves that worker's range before Eve's record, and the other past it with its time. */
+    private void hangOnlyOn(int worker) {
+        String host = cluster.workers().get(worker).host();
+        fate.set(() -> {
+            if (world.timeline().speaker().equals(host)) {
+                hang();
+            }
+        });
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+        assertThat(restarts).isOne();
+        fate.set(() -> {});
+    }
+
+    private void assertAllAreLate() {
+        assertThat(only(LATE).extent().end()).as("late events").isEqualTo(KEYS);
+        assertThat(counts()).hasSize(2);
         assertThat(problems()).isEmpty();
     }
 

@@ -148,12 +148,13 @@ public final class ControlState {
     }
 
     private void clearHang(CallSite site, boolean retried) {
-        Optional<HungCall> remainder = hungCalls.stream()
+        List<HungCall> remainder = hungCalls.stream()
                 .filter(call -> retried && call.site().equals(site))
                 .flatMap(call -> call.remainder().stream())
-                .findFirst();
+                .distinct()
+                .toList();
         hungCalls.removeIf(call -> call.site().equals(site));
-        remainder.ifPresent(hungCalls::add);
+        hungCalls.addAll(remainder);
     }
 
     /** A state of its own, which no log is behind yet. */

@@ -204,6 +204,7 @@ public final class Assignments {
                                 .anyMatch(grant -> state.layout()
                                         .locate(grant.range().partition())
                                         .equals(call.site().partition())))
+                .distinct()
                 .toList();
     }
 

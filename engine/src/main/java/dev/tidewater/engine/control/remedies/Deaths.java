@@ -22,7 +22,7 @@ final class Deaths {
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(10);
     private static final int MOST_DOUBLINGS = 8;
 
-    private record Death(CallSite site, LastCall call) {
+    private record Death(long nonce, CallSite site, LastCall call) {
         boolean isInTheCallOf(Death other) {
             return site.equals(other.site)
                     && call.build().equals(other.call.build())
@@ -40,7 +40,18 @@ final class Deaths {
         }
 
         HungCall stopping(long pauseMillis) {
-            return new HungCall(site, call.build(), call.inTimestamp(), 0, List.of(), true, call.ahead(), pauseMillis);
+            return new HungCall(
+                    site,
+                    call.build(),
+                    call.inTimestamp(),
+                    0,
+                    List.of(),
+                    true,
+                    call.ahead(),
+                    pauseMillis,
+                    false,
+                    nonce,
+                    false);
         }
     }
 
@@ -49,7 +60,7 @@ final class Deaths {
 
     /** Returns the call if it is now to be stopped or paused. */
     Optional<HungCall> add(long nonce, CallSite site, LastCall call) {
-        Death death = new Death(site, call);
+        Death death = new Death(nonce, site, call);
         if (byNonce.putIfAbsent(nonce, Optional.of(death)) != null) {
             return Optional.empty();
         }

@@ -6,6 +6,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.LastCall;
@@ -34,18 +35,22 @@ public final class HungCalls {
     private final ControlState state;
     private final Roster roster;
     private final StuckWorkers stuck;
+    private final ControlCopies copies;
     private final Sites sites;
+    private final Inquiries inquiries;
     private final Deaths deaths = new Deaths();
 
     /** When this leader first saw each pause that stands. */
     private final Map<HungCall, Long> pausedNanos = new HashMap<>();
 
-    public HungCalls(LeaderContext context, Roster roster, StuckWorkers stuck) {
+    public HungCalls(LeaderContext context, Roster roster, StuckWorkers stuck, ControlCopies copies) {
+        this.copies = copies;
         this.context = context;
         this.state = context.state();
         this.roster = roster;
         this.stuck = stuck;
         this.sites = new Sites(state, roster);
+        this.inquiries = new Inquiries(context, roster);
     }
 
     /** Must come before the worker's term ends, since its successors may begin then. */
@@ -72,19 +77,22 @@ public final class HungCalls {
                 .ifPresent(this::log);
     }
 
-    /** A range says itself that it is blocked, so these are only for views, for partitions with a range that no worker speaks for, and for those that wait before a paused record's time. */
+    /** A range says itself that it is blocked, so these are only for views, for partitions with a range that no worker speaks for, and for those that wait before a record's time. */
     public List<String> problems() {
         Stream<String> views = state.hungCalls().stream()
                 .filter(call -> call.site().isView())
                 .map(call -> whatIsDeclinedFor(call) + " are declined, since " + call.explain());
         Stream<String> others = state.hungCalls().stream()
                 .filter(call -> !call.site().isView() && !call.ahead() && !call.lifted())
-                .filter(call -> !state.remedies().isSkipping(call.site()))
+                .filter(call -> !state.remedies().isSkipping(call.site()) && !inquiries.isOpen(call.site()))
                 .filter(call -> (call.isPause() && call.inTimestamp())
                         || sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
                 .map(call ->
                         call.explain() + ". To go on without it: " + call.site().skipCommand());
-        return Stream.concat(others, views).distinct().toList();
+        return Stream.of(inquiries.problems(), others, views)
+                .flatMap(some -> some)
+                .distinct()
+                .toList();
     }
 
     private String whatIsDeclinedFor(HungCall view) {
@@ -100,7 +108,7 @@ public final class HungCalls {
             return new Assessment.Refused("no call has hung on " + site
                     + ", or it has been retried since. A call that throws is tried again without this command");
         }
-        if (state.remedies().isSkipping(site)) {
+        if (state.remedies().isSkipping(site) && !inquiries.isOpen(site)) {
             return new Assessment.Refused(site + " has been skipped");
         }
         return new Assessment.Possible(
@@ -115,6 +123,7 @@ public final class HungCalls {
                 .map(HungCall::site)
                 .toList()
                 .forEach(this::clear);
+        inquiries.tick(copies.uploaded().map(ControlEvent.Restated::hungCalls).orElse(List.of()));
         pausedNanos.keySet().retainAll(state.hungCalls());
         state.hungCalls().stream().filter(this::hasPausedEnough).findFirst().ifPresent(this::endPause);
     }

@@ -17,12 +17,14 @@ import java.util.Optional;
 final class RecordSkipper {
     private final LeaderContext context;
     private final Sites sites;
+    private final Inquiries inquiries;
     private final Roster roster;
     private final StuckWorkers stuck;
 
     RecordSkipper(LeaderContext context, Roster roster, StuckWorkers stuck) {
         this.context = context;
         this.sites = new Sites(context.state(), roster);
+        this.inquiries = new Inquiries(context, roster);
         this.roster = roster;
         this.stuck = stuck;
     }
@@ -56,6 +58,12 @@ final class RecordSkipper {
         if (!site.isTimer() && sites.isPassed(site)) {
             return Optional.of("the job has already gone past " + site);
         }
+        if (!skip.force() && inquiries.needsTime(site)) {
+            return Optional.of(
+                    "a range has gone by the time of " + site + ", so the others must read it too. Upgrade to code"
+                            + " that is mended, or run '" + site.retryCommand()
+                            + "'. With --force they go on without it, and may differ on which events are late");
+        }
         List<CallSite> blockers = sites.tenuresAt(site)
                 .flatMap(tenure -> roster.statusOf(tenure).flatMap(RangeStatus::blockedOn).stream())
                 .toList();
@@ -75,6 +83,9 @@ final class RecordSkipper {
                 + (skip.deadLetter()
                         ? "It goes to topic " + deadLetterTopic(site).orElseThrow() + "."
                         : "It is dropped, and no copy is kept.")
+                + (skip.force() && inquiries.isOpen(site)
+                        ? " If a range has gone by its time, the others may differ from it on which events are late."
+                        : "")
                 + " All state is kept.";
     }
 

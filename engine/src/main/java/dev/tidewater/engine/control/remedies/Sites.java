@@ -28,6 +28,12 @@ final class Sites {
                         .isPresent());
     }
 
+    boolean isPassedByAny(CallSite site) {
+        return tenuresAt(site)
+                .flatMap(tenure -> roster.statusOf(tenure).stream())
+                .anyMatch(status -> status.offset() > site.offset());
+    }
+
     Stream<Tenure> tenuresAt(CallSite site) {
         return partitionOf(site).stream().boxed().flatMap(partition -> state.currentIn(Range.whole(partition)));
     }

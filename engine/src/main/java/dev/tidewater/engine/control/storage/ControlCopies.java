@@ -28,6 +28,7 @@ public final class ControlCopies {
     private final LeaderContext context;
     private final ControlState state;
     private boolean outOfDate = true;
+    private Optional<ControlEvent.Restated> uploaded = Optional.empty();
 
     public ControlCopies(LeaderContext context) {
         this.context = context;
@@ -39,6 +40,11 @@ public final class ControlCopies {
         outOfDate |= !(event instanceof ControlEvent.Advanced
                 || event instanceof ControlEvent.StoreMarked
                 || event instanceof ControlEvent.FallbackMoved);
+    }
+
+    /** The last copy that this leader has put in the store. A recovery finds that or a later one. */
+    public Optional<ControlEvent.Restated> uploaded() {
+        return uploaded;
     }
 
     public void start() {
@@ -93,6 +99,7 @@ public final class ControlCopies {
         context.decisions()
                 .whenConfirmed(() -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
                     outOfDate |= result instanceof Result.Failed;
+                    uploaded = result instanceof Result.Ok ? Optional.of(restated) : uploaded;
                     start();
                 }));
     }

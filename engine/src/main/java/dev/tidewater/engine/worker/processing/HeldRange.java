@@ -15,6 +15,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.RecentFences;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,6 +254,20 @@ public final class HeldRange implements Participant {
         };
     }
 
+    /** What has only been queued counts as read, since it may be committed at any moment. */
+    public Stream<UnreadTime> unreadTimes() {
+        if (phase != Phase.OPEN) {
+            return Stream.empty();
+        }
+        return workshop.skips()
+                .inquiries()
+                .filter(call -> call.site()
+                        .equals(workshop.stages()
+                                .siteOf(range().partition(), call.site().offset())))
+                .filter(call -> !input.hasReadPast(call.site().offset()))
+                .map(call -> new UnreadTime(epoch(), call.inquiry()));
+    }
+
     /** An owner that hands its keys over has waited for its requests. Any other may have been fenced. */
     private void noteFences(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
         RecentFences fences = workshop.services().fences();
@@ -296,8 +312,8 @@ public final class HeldRange implements Participant {
     }
 
     /**
-     * A record that is skipped by force gives no time, and nor does one that hangs as its time is read. Either could otherwise stop every
-     * range of its partition as they read past it. One that is only paused holds the range, since kills must not decide the watermark.
+     * A record that is skipped by force gives no time, and nor does one that hung before any range had read its time. Either could otherwise
+     * stop every range of its partition. Until that is settled the range waits before the record, since all must agree on the watermark.
      */
     private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
         int partition = grant.range().partition();
@@ -305,7 +321,7 @@ public final class HeldRange implements Participant {
         return new BoundedLateness.Timestamps() {
             @Override
             public long of(Records records, int index) {
-                return !skips.isEmpty() && skips.forbidsTime(siteOf(records, index))
+                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index))
                         ? WatermarkRule.NONE
                         : workshop.running().timeOf(timestamps, partition, records, index);
             }

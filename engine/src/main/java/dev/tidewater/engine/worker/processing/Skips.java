@@ -85,18 +85,22 @@ public final class Skips {
                                         + call.explain()));
     }
 
-    /** Whether even reading a record's time has hung, or may be what kills the workers. */
-    boolean forbidsTime(CallSite site) {
+    /** Whether a record gives no time, by the leader's decision or an operator's. */
+    boolean withholdsTime(CallSite site) {
         return hungCalls.stream()
-                        .anyMatch(call -> call.inTimestamp() && call.site().equals(site))
+                        .anyMatch(call -> call.withholdsTime() && call.site().equals(site))
                 || ordersFor(site).anyMatch(applied -> ((Remedy.SkipRecord) applied.remedy()).force());
     }
 
-    /** Whether nothing but a pause, which ends by itself, keeps a record's time from being read. */
+    /** Whether a record's time must not be read just now, although other ranges may have gone by it. */
     boolean pausesTime(CallSite site) {
-        return forbidsTime(site)
-                && find(site).isEmpty()
-                && hungCalls.stream().filter(call -> call.site().equals(site)).allMatch(HungCall::isPause);
+        return !withholdsTime(site)
+                && hungCalls.stream()
+                        .anyMatch(call -> call.inTimestamp() && call.site().equals(site));
+    }
+
+    Stream<HungCall> inquiries() {
+        return hungCalls.stream().filter(HungCall::inquires);
     }
 
     /** The latest order counts, since a record that the dead-letter topic cannot take may then be dropped. */
