@@ -39,3 +39,6 @@ A hung call has two more fields and a report has one. A worker of an earlier bui
 
 `rangesAgreeOnWhatIsLateIfOnlyOneWorkerHangs`, `aRangeWaitsBeforeATimeThatAnotherHasGoneByUntilAnUpgrade`, `soDoesOneThatIsJoinedWithThatOtherUnderANewLeader`,
 `rangesAgreeOnWhatIsLateIfAPausedRecordIsSkippedThatOneHasPassed` and `noRangePassesARecordWithoutItsTimeWhileTheLossOfTheControlLogWouldUndoThat` fail without the inquiry.
+
+A controller's crash cannot part a restored job from its savepoint's list of such records. They are decided in one turn of the loop, and so are one record of the control log.
+`rangesAgreeOnWhatIsLateInAJobThatStartsFromASavepoint` checks that. The limit on hung calls could drop such a record, which is [Y40](bug-Y40-too-many-hangs-change-what-is-late.md).

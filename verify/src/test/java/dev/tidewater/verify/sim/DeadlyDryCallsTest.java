@@ -6,13 +6,17 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlRecord;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.JobSchema;
@@ -26,9 +30,11 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
@@ -140,6 +146,37 @@ class DeadlyDryCallsTest extends StagedCounts {
         pass(30);
 
         assertNoneIsLateUntilALaterRecord();
+        assertThat(loggedWithTheRestoration())
+                .as("what no crash can part from it")
+                .contains(new ControlEvent.CallHung(HungCall.timeless(EVES)));
+    }
+
+    @Test
+    void rangesAgreeOnWhatIsLateAfterMoreHangsThanTheLogKeeps() {
+        int hangs = 257;
+        cluster.configureWorkers(withCallTimeout(Duration.ofSeconds(2)));
+        restart(cluster.workers());
+        pass(20);
+        fate.set(this::hang);
+        sendEvesRecordAndOlderOnes();
+        IntStream.range(1, hangs).forEach(_ -> send(EVE, 0));
+        for (int second = 0;
+                second < hangs * 20 && !problems().toString().contains("offset " + (KEYS + hangs));
+                second++) {
+            pass(1);
+        }
+        pass(20);
+        List<String> problems = problems();
+        fate.set(() -> {});
+
+        cluster.deploy(() -> new Cluster.Build(cluster.job(), "mended", Assertions::fail), (_, _) -> {});
+        restart(cluster.workers());
+        pass(60);
+
+        assertThat(only(LATE).extent().end()).as("late events").isZero();
+        assertThat(counts()).hasSize(1 + KEYS + hangs);
+        assertThat(problems()).isEmpty();
+        assertThat(problems).anyMatch(problem -> problem.contains("until the job is past some of the 256"));
     }
 
     @Test
@@ -180,8 +217,11 @@ class DeadlyDryCallsTest extends StagedCounts {
         hangOnlyOn(worker);
 
         rescaleToOne();
+        operator.client().command(new Command.Merge(Optional.empty()), _ -> {});
+        pass(20);
         restart(cluster.machines());
         pass(60);
+        assertThat(operator.status().orElseThrow().ranges()).hasSize(1);
         assertThat(counts().size()).as("no older event counts").isLessThanOrEqualTo(2);
         order(new Remedy.RetryRecord(EVES));
         pass(60);
@@ -298,6 +338,34 @@ class DeadlyDryCallsTest extends StagedCounts {
         assertThat(counts()).hasSize(1 + KEYS);
         assertThat(only(REJECTS).extent().end()).isOne();
         assertThat(problems()).isEmpty();
+    }
+
+    private Settings withCallTimeout(Duration timeout) {
+        Settings usual = scenario.settings();
+        return new Settings(
+                usual.commitInterval(),
+                usual.commitBytes(),
+                usual.cacheBytes(),
+                usual.snapshotJournalBytes(),
+                usual.snapshotAge(),
+                usual.blockBytes(),
+                usual.transferChunkBytes(),
+                usual.transferBytesPerSecond(),
+                usual.moveDeadline(),
+                usual.failureTimeout(),
+                usual.collectionInterval(),
+                timeout);
+    }
+
+    private List<ControlEvent> loggedWithTheRestoration() {
+        List<ControlEvent> events = new ArrayList<>();
+        only(Cluster.TOPICS.control()).showRecords((_, entry) -> {
+            if (ControlRecord.FORMAT.decode(entry.value()) instanceof ControlRecord.Batch batch
+                    && batch.events().stream().anyMatch(ControlEvent.Restored.class::isInstance)) {
+                events.addAll(batch.events());
+            }
+        });
+        return events;
     }
 
     /** Leaves that worker's range before Eve's record, and the other past it with its time. */

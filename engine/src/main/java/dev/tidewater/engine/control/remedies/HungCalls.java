@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class HungCalls {
     private static final Logger LOG = LoggerFactory.getLogger(HungCalls.class);
 
-    /** Each has cost a restart, so this many are rare. One that is dropped to make room costs another. */
+    /** Each has cost a restart, so this many are rare. One that is retried to make room costs another. {@link Inquiries} limits the lifted ones. */
     private static final int MAX_STANDING = 256;
 
     private final LeaderContext context;
@@ -84,9 +84,10 @@ public final class HungCalls {
                 .map(call -> whatIsDeclinedFor(call) + " are declined, since " + call.explain());
         Stream<String> others = state.hungCalls().stream()
                 .filter(call -> !call.site().isView() && !call.ahead() && !call.lifted())
-                .filter(call -> !state.remedies().isSkipping(call.site()) && !inquiries.isOpen(call.site()))
+                .filter(call -> !state.remedies().isSkipping(call.site()))
                 .filter(call -> (call.isPause() && call.inTimestamp())
                         || sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
+                .filter(call -> !inquiries.isOpen(call.site()))
                 .map(call ->
                         call.explain() + ". To go on without it: " + call.site().skipCommand());
         return Stream.of(inquiries.problems(), others, views)
@@ -162,10 +163,11 @@ public final class HungCalls {
     }
 
     private void log(HungCall call) {
-        if (state.hungCalls().size() >= MAX_STANDING) {
-            clear(state.hungCalls().getFirst().site());
+        List<HungCall> blocking =
+                state.hungCalls().stream().filter(each -> !each.lifted()).toList();
+        if (blocking.size() >= MAX_STANDING) {
+            retry(blocking.getFirst().site());
         }
-
         context.decisions().decide(new ControlEvent.CallHung(call));
     }
 

@@ -9,6 +9,9 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.UnreadTime;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +24,7 @@ import java.util.stream.Stream;
  */
 final class Inquiries {
     /** Assignments carry them all, and none may be forgotten before the job is past it. Beyond this many, ranges wait. */
-    private static final int MOST_TIMELESS = 512;
+    private static final int MOST_TIMELESS = 256;
 
     private final LeaderContext context;
     private final ControlState state;
@@ -58,8 +61,7 @@ final class Inquiries {
 
     /** Whether it is asked, and not decided, if a record gives a time. */
     boolean isOpen(CallSite site) {
-        return callsAt(site).anyMatch(HungCall::inquires)
-                && callsAt(site).noneMatch(call -> call.remainder().isPresent());
+        return open().anyMatch(call -> call.site().equals(site));
     }
 
     /** Whether it is known that those ranges must read the time, to agree with one that has. */
@@ -92,12 +94,17 @@ final class Inquiries {
     }
 
     private Stream<HungCall> open() {
-        return state.hungCalls().stream().filter(call -> call.inquires() && isOpen(call.site()));
+        Set<CallSite> decided = sitesOf(call -> call.remainder().isPresent());
+        return state.hungCalls().stream().filter(call -> call.inquires() && !decided.contains(call.site()));
     }
 
     private Stream<HungCall> awaitingCopy() {
-        return state.hungCalls().stream()
-                .filter(call -> call.uncopied() && callsAt(call.site()).noneMatch(HungCall::withholdsTime));
+        Set<CallSite> inForce = sitesOf(HungCall::withholdsTime);
+        return state.hungCalls().stream().filter(call -> call.uncopied() && !inForce.contains(call.site()));
+    }
+
+    private Set<CallSite> sitesOf(Predicate<HungCall> which) {
+        return state.hungCalls().stream().filter(which).map(HungCall::site).collect(Collectors.toSet());
     }
 
     private boolean hasRoom() {
