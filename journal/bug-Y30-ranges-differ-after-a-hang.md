@@ -3,6 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
+Who found it is not recorded.
 In the simulator two workers shared a partition, and the function hung on one record before it used its context. The other range passed the record without its time, and counted its 4 older events.
 After an upgrade, a `retry-record` or a start from a savepoint, the record's own range read its time, and found its 16 events of the same age late. The job was healthy. PR32 forbids that.
 
