@@ -54,4 +54,5 @@ public record Report(
         @Field(90) List<Receipt> unjournaledReceipts,
         @Field(91) List<Partition> unreachedInputs,
         @Field(95) List<LateCopy.Repeat> repeats,
-        @Field(160) List<LateCopy> lateCopies) {}
+        @Field(160) List<LateCopy> lateCopies,
+        @Field(150) List<UnreadTime> unreadTimes) {}

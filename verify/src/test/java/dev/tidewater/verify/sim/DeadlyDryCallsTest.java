@@ -6,12 +6,17 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlRecord;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.JobSchema;
@@ -25,20 +30,25 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two workers share a partition, so both run the function on a record that would move its watermark. */
 class DeadlyDryCallsTest extends StagedCounts {
     private static final String LATE = "late";
     private static final String EVE = "eve";
     private static final int KEYS = 20;
+    private static final CallSite EVES = CallSite.ofRecord(INPUT, new Partition(INPUT, 0), 1);
 
     /** What the function does for Eve, before it uses its context. */
     private final AtomicReference<Runnable> fate;
@@ -136,6 +146,37 @@ class DeadlyDryCallsTest extends StagedCounts {
         pass(30);
 
         assertNoneIsLateUntilALaterRecord();
+        assertThat(loggedWithTheRestoration())
+                .as("what no crash can part from it")
+                .contains(new ControlEvent.CallHung(HungCall.timeless(EVES)));
+    }
+
+    @Test
+    void rangesAgreeOnWhatIsLateAfterMoreHangsThanTheLogKeeps() {
+        int hangs = 257;
+        cluster.configureWorkers(withCallTimeout(Duration.ofSeconds(2)));
+        restart(cluster.workers());
+        pass(20);
+        fate.set(this::hang);
+        sendEvesRecordAndOlderOnes();
+        IntStream.range(1, hangs).forEach(_ -> send(EVE, 0));
+        for (int second = 0;
+                second < hangs * 20 && !problems().toString().contains("offset " + (KEYS + hangs));
+                second++) {
+            pass(1);
+        }
+        pass(20);
+        List<String> problems = problems();
+        fate.set(() -> {});
+
+        cluster.deploy(() -> new Cluster.Build(cluster.job(), "mended", Assertions::fail), (_, _) -> {});
+        restart(cluster.workers());
+        pass(60);
+
+        assertThat(only(LATE).extent().end()).as("late events").isZero();
+        assertThat(counts()).hasSize(1 + KEYS + hangs);
+        assertThat(problems()).isEmpty();
+        assertThat(problems).anyMatch(problem -> problem.contains("until the job is past some of the 256"));
     }
 
     @Test
@@ -152,8 +193,98 @@ class DeadlyDryCallsTest extends StagedCounts {
         long late = only(LATE).extent().end();
         assertThat(restarts).isOne();
         assertThat(late + counts().size()).isEqualTo(2 + KEYS);
-        KnownBug.expectFailure(
-                "Y30", "late events", () -> assertThat(late).as("late events").isIn(0L, (long) KEYS));
+        assertThat(late).as("late events").isIn(0L, (long) KEYS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRangeWaitsBeforeATimeThatAnotherHasGoneByUntilAnUpgrade(int worker) {
+        hangOnlyOn(worker);
+
+        assertThat(counts().size()).as("no older event counts").isLessThanOrEqualTo(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("another has gone by that time"));
+        assertThat(order(new Remedy.SkipRecord(EVES, true, false)).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        cluster.deploy(() -> new Cluster.Build(cluster.job(), "mended", Assertions::fail), (_, _) -> {});
+        restart(cluster.workers());
+        pass(60);
+
+        assertAllAreLate();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void soDoesOneThatIsJoinedWithThatOtherUnderANewLeader(int worker) {
+        hangOnlyOn(worker);
+
+        rescaleToOne();
+        operator.client().command(new Command.Merge(Optional.empty()), _ -> {});
+        pass(20);
+        restart(cluster.machines());
+        pass(60);
+        assertThat(operator.status().orElseThrow().ranges()).hasSize(1);
+        assertThat(counts().size()).as("no older event counts").isLessThanOrEqualTo(2);
+        order(new Remedy.RetryRecord(EVES));
+        pass(60);
+
+        assertAllAreLate();
+    }
+
+    @Test
+    void noRangePassesARecordWithoutItsTimeWhileTheLossOfTheControlLogWouldUndoThat() {
+        ControlCopyOutage outage = new ControlCopyOutage(cluster);
+        restart(cluster.controllers());
+        pass(20);
+        outage.begin();
+        fate.set(this::hang);
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+        assertThat(counts()).hasSize(1);
+        assertThat(problems()).anyMatch(problem -> problem.contains("until the store has the decision"));
+
+        fate.set(() -> {});
+        order(new Remedy.RetryRecord(EVES));
+        restart(cluster.controllers());
+        pass(30);
+        assertThat(counts()).hasSize(1);
+        outage.end();
+        pass(30);
+
+        assertNoneIsLateUntilALaterRecord();
+    }
+
+    @Test
+    void aSkipByForceEndsThatWaitAndSaysWhatItRisks() {
+        hangOnlyOn(0);
+
+        RemedyAnswer answer = order(new Remedy.SkipRecord(EVES, true, true));
+        pass(60);
+
+        assertThat(answer.toString()).contains("may differ from it on which events are late");
+        assertThat(counts().size()
+                        + only(LATE).extent().end()
+                        + only(REJECTS).extent().end())
+                .isEqualTo(2 + KEYS);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void rangesAgreeOnWhatIsLateIfAPausedRecordIsSkippedThatOneHasPassed() {
+        hangOnlyOn(0);
+        fate.set(() -> {
+            if (restarts < 6) {
+                vanish();
+            }
+        });
+        order(new Remedy.RetryRecord(EVES));
+        for (int second = 0; second < 300 && !problems().toString().contains("after a pause"); second++) {
+            pass(1);
+        }
+        assertThat(problems()).anyMatch(problem -> problem.contains("after a pause"));
+
+        order(new Remedy.SkipRecord(EVES, true, false));
+        pass(600);
+
+        assertAllAreLate();
     }
 
     @Test
@@ -206,6 +337,54 @@ class DeadlyDryCallsTest extends StagedCounts {
 
         assertThat(counts()).hasSize(1 + KEYS);
         assertThat(only(REJECTS).extent().end()).isOne();
+        assertThat(problems()).isEmpty();
+    }
+
+    private Settings withCallTimeout(Duration timeout) {
+        Settings usual = scenario.settings();
+        return new Settings(
+                usual.commitInterval(),
+                usual.commitBytes(),
+                usual.cacheBytes(),
+                usual.snapshotJournalBytes(),
+                usual.snapshotAge(),
+                usual.blockBytes(),
+                usual.transferChunkBytes(),
+                usual.transferBytesPerSecond(),
+                usual.moveDeadline(),
+                usual.failureTimeout(),
+                usual.collectionInterval(),
+                timeout);
+    }
+
+    private List<ControlEvent> loggedWithTheRestoration() {
+        List<ControlEvent> events = new ArrayList<>();
+        only(Cluster.TOPICS.control()).showRecords((_, entry) -> {
+            if (ControlRecord.FORMAT.decode(entry.value()) instanceof ControlRecord.Batch batch
+                    && batch.events().stream().anyMatch(ControlEvent.Restored.class::isInstance)) {
+                events.addAll(batch.events());
+            }
+        });
+        return events;
+    }
+
+    /** Leaves that worker's range before Eve's record, and the other past it with its time. */
+    private void hangOnlyOn(int worker) {
+        String host = cluster.workers().get(worker).host();
+        fate.set(() -> {
+            if (world.timeline().speaker().equals(host)) {
+                hang();
+            }
+        });
+        sendEvesRecordAndOlderOnes();
+        pass(300);
+        assertThat(restarts).isOne();
+        fate.set(() -> {});
+    }
+
+    private void assertAllAreLate() {
+        assertThat(only(LATE).extent().end()).as("late events").isEqualTo(KEYS);
+        assertThat(counts()).hasSize(2);
         assertThat(problems()).isEmpty();
     }
 
