@@ -131,8 +131,10 @@ public final class PartitionWriter {
         /** A list keeps its first position, and any gaps after that are closed. */
         private void beginState(Cell cell) {
             String name = CellNames.stateOf(cell.state(), cell.state().length);
-            if (stage.declares(name) && stage.state(name).hasBookkeeping()) {
-                open = stage.state(name);
+            open = stage.stagedAs(name)
+                    .filter(StageLayout.State::hasBookkeeping)
+                    .orElse(null);
+            if (open != null) {
                 first = open.spec() instanceof ListSpec<?> ? Codecs.LONG.decode(cell.subKey(), 0, Long.BYTES) : 0;
                 end = first;
                 firstExpiresMillis = open.expiry().isPresent() ? expiryOf(cell) : 0;

@@ -26,11 +26,11 @@ public final class StageLayout {
      * One state.
      *
      * @param spec as its author gave it
-     * @param start what the names of its cells begin with, unless it expires
+     * @param start what the names of its cells begin with or, if it expires, those of its staged cells
      */
     public record State(StateSpec spec, byte[] start, Optional<StoredExpiry> expiry) {
         State(StateSpec spec, Optional<StoredExpiry> expiry) {
-            this(spec, CellNames.startOf(spec.name()), expiry);
+            this(spec, CellNames.startOf((expiry.isPresent() ? EXPIRING : "") + spec.name()), expiry);
         }
 
         public Codec<?> valueCodec() {
@@ -54,6 +54,9 @@ public final class StageLayout {
             return expiry.isPresent() || spec instanceof ListSpec<?>;
         }
     }
+
+    /** Keeps the staged cells of a state that expires apart from abandoned ones that have its author's name for it. */
+    private static final String EXPIRING = "\u0001~";
 
     private final Set<String> takenAsBytes = new ConcurrentSkipListSet<>();
     private final Set<String> withKeptBytes = new ConcurrentSkipListSet<>();
@@ -116,6 +119,13 @@ public final class StageLayout {
                     "stage " + stage.name() + " declares no state '" + name + "'; it has " + states.keySet());
         }
         return state;
+    }
+
+    /** The declared state whose cells are staged under a name, if there is one. */
+    Optional<State> stagedAs(String name) {
+        boolean expires = name.startsWith(EXPIRING);
+        return Optional.ofNullable(states.get(expires ? name.substring(EXPIRING.length()) : name))
+                .filter(state -> state.expiry().isPresent() == expires);
     }
 
     /** State that the job keeps without declaring it, whose cells are taken as they are. */
