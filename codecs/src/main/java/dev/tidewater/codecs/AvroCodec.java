@@ -115,8 +115,18 @@ public final class AvroCodec<T> implements Codec<T> {
         return AvroFields.describe(schema);
     }
 
+    /** Half a surrogate pair makes a bad record. Avro writes a question mark for it, which would make one key of two. */
     @Override
     public byte[] encode(T value) {
+        return encode(value, true);
+    }
+
+    @Override
+    public byte[] encodeOutput(T value) {
+        return encode(value, false);
+    }
+
+    private byte[] encode(T value, boolean checksText) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         out.writeBytes(header);
         try {
@@ -130,6 +140,7 @@ public final class AvroCodec<T> implements Codec<T> {
         } catch (IOException e) {
             throw bad("it could not be read again, since " + e.getMessage());
         }
+        new AvroLosses(model, checksText).requireNone(schema, value);
         return bytes;
     }
 

@@ -46,8 +46,20 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         }
     }
 
+    /** Half a surrogate pair makes a bad record. Protobuf writes a question mark for it, which would make one key of two. */
     @Override
     public byte[] encode(T value) {
+        byte[] bytes = encodeOutput(value);
+        if (hasQuestionMark(bytes) && !(HAS_DESCRIPTORS && ProtobufFields.hasOnlyWholeText(value))) {
+            if (!decode(bytes, 0, bytes.length).equals(value)) {
+                throw new BadRecordException("a string has half a surrogate pair, which Protobuf cannot hold");
+            }
+        }
+        return bytes;
+    }
+
+    @Override
+    public byte[] encodeOutput(T value) {
         byte[] bytes = new byte[value.getSerializedSize()];
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         // Otherwise a map is written in the order in which it was filled, and equal keys could differ in their bytes.
@@ -74,6 +86,15 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         } catch (InvalidProtocolBufferException e) {
             throw new BadRecordException("not the expected Protobuf message: " + e.getMessage());
         }
+    }
+
+    private static boolean hasQuestionMark(byte[] bytes) {
+        for (byte each : bytes) {
+            if (each == '?') {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasDescriptors() {

@@ -108,4 +108,16 @@ final class ProtobufFields {
             default -> new Scalar(field.getType().name().toLowerCase(Locale.ROOT));
         };
     }
+
+    /** False also if it has no descriptor to tell by. A comparison with what is read back would miss its extensions. */
+    static boolean hasOnlyWholeText(Object value) {
+        if (value instanceof Message message) {
+            return message.getAllFields().values().stream().allMatch(ProtobufFields::hasOnlyWholeText);
+        } else if (value instanceof List<?> elements) {
+            return elements.stream().allMatch(ProtobufFields::hasOnlyWholeText);
+        } else if (value instanceof String text) {
+            return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
+        }
+        return !(value instanceof MessageLite);
+    }
 }
