@@ -20,7 +20,7 @@ It costs a new job's first records about half a second, besides the time to load
 worker skips, and `status` has one more kind of wait. `Stage` has one more component, which `startingAfter` sets.
 
 The stream waits only once. After that, a row and a record that are both on their way still race, as they do after an outage, and `join` is defined by what has arrived. `joinAsOf` has no race.
-A stream's stage that has timers does not wait for its first input before the table's end is taken, and a table's rows that an operator holds back in event time are not waited for.
+A table's rows that an operator holds back in event time are not waited for. A stream's stage that might have timers spent its wait too early, which is [TC4](bug-TC4-join-behind-a-function-does-not-wait.md).
 
 ## Test
 `SilentMistakesTest.aJoinSeesTheRowsThatItsTableHadBeforeTheJobBegan` fails without the fix. `TableLoadTest`, in the simulator, has a table that takes two stages to make, with an outage of each topic on the way,

@@ -216,6 +216,25 @@ class SavepointsIT {
     }
 
     @Test
+    @Order(5)
+    void upGoesOnWithARunningClusterThoughItLeavesOutWhatWasVouchedFor() throws IOException {
+        try (TestCluster vouched = new TestCluster(directory.resolve("vouched"))) {
+            vouched.upCold(
+                            "--jar=" + jarOf(Shop.Third.class),
+                            "--same-fields=count",
+                            "--skip-trial=count",
+                            "--workers=1",
+                            "--worker-heap=256m")
+                    .succeeds();
+            Blueprint before = vouched.record().blueprint();
+
+            vouched.upCold().succeeds();
+
+            assertThat(vouched.record().blueprint()).isEqualTo(before);
+        }
+    }
+
+    @Test
     @Order(6)
     void aJobOfAnotherSizeGoesOnFromTheSavepointAndThenLetsGoOfIt() throws IOException {
         Path store = cluster.directory().resolve("store");

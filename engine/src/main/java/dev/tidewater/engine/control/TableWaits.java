@@ -13,11 +13,13 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Wait;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -101,12 +103,11 @@ final class TableWaits {
         }
     }
 
-    /** A stage from a savepoint may have timers to fire before it has any input. */
+    /** A range from a savepoint may have a timer due before it has any input, and then says that it waits. */
     private boolean hasWork(int stage) {
-        return inputOf(stage).timers()
-                || tenuresOf(stage)
-                        .flatMap(tenure -> roster.statusOf(tenure).stream())
-                        .anyMatch(range -> range.lag() > 0);
+        return tenuresOf(stage)
+                .flatMap(tenure -> roster.statusOf(tenure).stream())
+                .anyMatch(range -> range.lag() > 0 || range.waitsFor().equals(Optional.of(Wait.TABLE)));
     }
 
     private void findEnds(int stage, Progress progress, IntPredicate which) {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.savepoint;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
@@ -67,9 +68,16 @@ public record Savepoint(
      * Where the saved job published.
      *
      * @param stopped whether it stopped at this savepoint, and so publishes nothing that comes after it
+     * @param marks where its outputs ended when it had stopped; an earlier build kept none
      */
     public record Publisher(
-            @Field(1) List<String> outputs, @Field(2) boolean stopped) {}
+            @Field(1) List<String> outputs,
+            @Field(2) boolean stopped,
+            @Field(170) List<OutputMark> marks) {
+        public Publisher(List<String> outputs, boolean stopped) {
+            this(outputs, stopped, List.of());
+        }
+    }
 
     /**
      * What one stage read.

@@ -58,9 +58,9 @@ public final class LocalCluster {
      */
     public Status up(Blueprint asked, boolean resize) {
         return directory.locked(() -> {
-            Blueprint blueprint = asked.withJob(directory.keepJars(asked.job()));
             Optional<Blueprint> before = directory.find().map(ClusterRecord::blueprint);
-            Starter starter = new Starter(directory, recordFor(blueprint));
+            Starter starter = new Starter(directory, recordFor(asked.withJob(directory.keepJars(asked.job()))));
+            Blueprint blueprint = starter.record().blueprint();
             try {
                 return undoingOnFailure(starter, () -> {
                     directory.write(starter.record());
@@ -192,7 +192,7 @@ public final class LocalCluster {
             return ClusterRecord.lay(blueprint, System.getenv().getOrDefault("TIDEWATER_LIB", ""), before);
         }
         Blueprint running = before.get().blueprint();
-        if (!running.job().equals(blueprint.job())) {
+        if (!blueprint.job().repeats(running.job())) {
             throw new ProblemException(
                     "the cluster in " + directory.root()
                             + " is running another jar or other parameters; use 'tidewater upgrade', or run 'tidewater down' first");
@@ -209,7 +209,7 @@ public final class LocalCluster {
             throw new ProblemException("the Kafka of the cluster in " + directory.root()
                     + " is running, and takes up --unflushed only at its start; run 'tidewater down' first");
         }
-        return before.get().with(blueprint);
+        return before.get().with(blueprint.withJob(running.job()));
     }
 
     private Status awaitRunning(Starter starter, Blueprint blueprint, boolean resize) {

@@ -66,6 +66,22 @@ public record Inheritance(
                 sameFields);
     }
 
+    /** With what was said of the code that is running, unless this says something else. */
+    Inheritance besides(Inheritance running) {
+        return new Inheritance(
+                savepoint,
+                freshInput,
+                sameInput,
+                skipLostInput,
+                allowRepeats,
+                skipCheck,
+                abandoned,
+                abandonedJobs,
+                recoveredJob,
+                untried.filter(names -> !names.isEmpty()).or(running::untried),
+                sameFields.filter(names -> !names.isEmpty()).or(running::sameFields));
+    }
+
     List<String> toArguments() {
         List<String> arguments = new ArrayList<>();
         savepoint.ifPresent(id -> arguments.add("--from-savepoint=" + id));

@@ -31,6 +31,12 @@ public record JobChoice(
                 inheritance.over(before.inheritance));
     }
 
+    /** Whether this is the other again. What holds for one code alone need not be said again for that code. */
+    public boolean repeats(JobChoice running) {
+        return running.equals(
+                new JobChoice(provider, jars, parameters, name, inheritance.besides(running.inheritance)));
+    }
+
     public JobChoice withJars(List<String> paths) {
         return new JobChoice(provider, paths, parameters, name, inheritance);
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Weather;
 import org.junit.jupiter.api.Test;
 
 class SavepointWithoutJournalTest extends StagedTallies {
@@ -18,6 +20,28 @@ class SavepointWithoutJournalTest extends StagedTallies {
 
         operator.client().remedy(new Remedy.ReplaceJournal(), true, _ -> {});
         world.timeline().runFor(10 * Timeline.SECONDS);
+
+        assertThat(problems()).doesNotContain("journal");
+        serveEveryKey();
+    }
+
+    @Test
+    void norDoesOneWhosePartsAreStillInTheOldJournal() {
+        Runnable mend = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+        operator.client().save("", _ -> {});
+        world.timeline().runFor(2 * Timeline.SECONDS);
+        cluster.controllers().forEach(Machine::losePower);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        world.timeline().runFor(30 * Timeline.SECONDS);
+        mend.run();
+        cluster.controllers().forEach(cluster::boot);
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        await(() -> problems().contains("replace-journal"));
+
+        operator.client().remedy(new Remedy.ReplaceJournal(), true, _ -> {});
+        world.timeline().runFor(30 * Timeline.SECONDS);
 
         assertThat(problems()).doesNotContain("journal");
         serveEveryKey();

@@ -121,6 +121,36 @@ class StopAtSavepointTest extends StagedTallies {
         assertThat(startFrom(originOf(id)).orElseThrow()).contains("has already started from it", "--allow-repeats");
     }
 
+    /** As when the savepoint is a backup, or the other job started from an import of it. */
+    @Test
+    void soDoesOneThatFindsNoNoteOfTheJobThatTookOver() {
+        SavepointId id = complete(begin(true));
+        assertThat(startFrom(originOf(id))).isEmpty();
+        serveEveryKey();
+        cluster.store().names().removeIf(name -> name.endsWith(".heir"));
+
+        assertThat(startFrom(originOf(id)).orElse("it started"))
+                .contains(Tallies.RESULTS + " has changed since", "--allow-repeats");
+        assertThat(startFrom(originOf(id).allowingRepeats())).isEmpty();
+    }
+
+    @Test
+    void aStopThatWaitsForTheEndOfAnOutputCanBeGivenUp() {
+        SavepointId id = begin(true);
+        await(() -> phaseOf(id) == SaveStatus.Phase.COPYING);
+        Runnable mend = cluster.kafka().takeOffline(Tallies.RESULTS);
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        assertThat(phaseOf(id)).isEqualTo(SaveStatus.Phase.COPYING);
+
+        operator.client().saves(new Request.AbandonSave(id), _ -> {});
+        world.timeline().runFor(Timeline.SECONDS);
+        mend.run();
+
+        serveEveryKey();
+        assertThat(phaseOf(id)).isEqualTo(SaveStatus.Phase.FAILED);
+        assertThat(cluster.store().names()).doesNotContain("savepoint." + id + ".manifest");
+    }
+
     @Test
     void aSavepointThatDoesNotNameItsOutputsNeedsConsentForATopicThatHasRecords() throws IOException {
         SavepointId id = complete(begin(false));

@@ -75,7 +75,7 @@ public final class JournalReplacer {
                         "The workers save all their state to the store and join again, and the job goes on with the new topic "
                                 + context.topics().journal()
                                 + ". Nothing is lost, unless a worker stops before that is done."
-                                + " The records of the old topic can never be used again, and a savepoint that has no cut yet fails.",
+                                + " The records of the old topic can never be used again, and a savepoint that still needs them fails.",
                         () -> {}));
     }
 
@@ -117,8 +117,8 @@ public final class JournalReplacer {
 
     /** Returns whether it has. */
     boolean completeIfReady() {
-        // A cut needs a commit, which needs the journal.
-        savepoints.failUncut("the job's journal was lost; take another savepoint when it has been replaced");
+        savepoints.failIfItNeedsTheJournal(
+                "the job's journal was lost; take another savepoint when it has been replaced");
         if (obstacle().isPresent()) {
             return false;
         }

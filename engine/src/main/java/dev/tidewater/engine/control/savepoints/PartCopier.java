@@ -12,6 +12,7 @@ import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.TopicUse;
@@ -147,7 +148,8 @@ final class PartCopier {
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
                 saving.parts(),
-                Optional.of(new Savepoint.Publisher(outputs(), stops)),
+                Optional.of(new Savepoint.Publisher(
+                        outputs(), stops, state.stopAt(id).map(Stop::outputs).orElse(List.of()))),
                 state.hungCalls().stream()
                         .filter(call -> call.remainder().isPresent())
                         .map(HungCall::site)
@@ -175,15 +177,37 @@ final class PartCopier {
         };
         publishing.<Optional<String>>persist(
                 then -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, then), lost -> {
+                    if (state.savingUnderWay(id).isEmpty()) {
+                        return;
+                    }
                     if (lost.isEmpty() && undecided.isPresent()) {
-                        context.decisions()
-                                .decide(new ControlEvent.StopChanged(
-                                        undecided.get().asFinal()));
-                        context.decisions().whenDurable(() -> publish(saving));
+                        markOutputs(outputs(), new ArrayList<>(), marks -> {
+                            context.decisions()
+                                    .decide(new ControlEvent.StopChanged(
+                                            undecided.get().asFinal(marks)));
+                            context.decisions().whenDurable(() -> publish(saving));
+                        });
                     } else {
                         onDone.accept(lost.map(run ->
                                 "the store has lost its run " + run + " since a worker uploaded it. Take another"));
                     }
+                });
+    }
+
+    /** It gives no answer once the savepoint has been given up. */
+    private void markOutputs(List<String> topics, List<OutputMark> marks, Consumer<List<OutputMark>> then) {
+        if (marks.size() == topics.size()) {
+            then.accept(List.copyOf(marks));
+            return;
+        }
+        publishing.<OutputMark>persist(
+                answer -> OutputMark.read(
+                        context.ports().log(),
+                        topics.get(marks.size()),
+                        result -> state.savingUnderWay(id).ifPresent(_ -> answer.accept(result))),
+                mark -> {
+                    marks.add(mark);
+                    markOutputs(topics, marks, then);
                 });
     }
 

@@ -4,6 +4,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
@@ -54,7 +55,7 @@ final class Repeats {
             if (risk.isPresent()) {
                 then.accept(risk);
             } else {
-                findRecords(outputPartitionsBut(accountedFor), doubt, then);
+                findGrowth(marksOf(savepoint), then, () -> findRecords(outputPartitionsBut(accountedFor), doubt, then));
             }
         });
     }
@@ -79,6 +80,36 @@ final class Repeats {
                         "job " + job + " did not stop at it, so whatever that job has published since to "
                                 + String.join(", ", shared) + " would appear a second time" + ADVICE
                                 + ". If that job still runs, 'tidewater savepoint take --stop' makes a savepoint that repeats nothing");
+    }
+
+    private List<OutputMark> marksOf(Savepoint savepoint) {
+        return savepoint.publisher().stream()
+                .flatMap(publisher -> publisher.marks().stream())
+                .filter(mark -> outputs.contains(mark.topic()))
+                .toList();
+    }
+
+    /** A job that took over from a copy or an import of the savepoint, or from a later one, has left no note beside this one. */
+    private void findGrowth(List<OutputMark> left, Consumer<Optional<String>> refuse, Runnable otherwise) {
+        if (left.isEmpty()) {
+            otherwise.run();
+            return;
+        }
+        OutputMark saved = left.getFirst();
+        new Backoff(ports.loop())
+                .<OutputMark>persist(
+                        answer -> OutputMark.read(
+                                ports.log(), saved.topic(), context.obstacle().watching("create the job", answer)),
+                        now -> {
+                            if (now.offsets() == 0 || now.equals(saved)) {
+                                findGrowth(left.subList(1, left.size()), refuse, otherwise);
+                            } else {
+                                String risk = "topic " + saved.topic()
+                                        + " has changed since its job stopped. If a job that took over has written to it, those results would appear a second time"
+                                        + ADVICE;
+                                context.decisions().whenConfirmed(() -> refuse.accept(Optional.of(risk)));
+                            }
+                        });
     }
 
     private List<Partition> outputPartitionsBut(List<String> topics) {

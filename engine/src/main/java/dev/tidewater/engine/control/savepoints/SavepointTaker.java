@@ -146,8 +146,10 @@ public final class SavepointTaker {
 
     private Optional<String> abandon(SavepointId id) {
         Optional<LoggedSavepoint> saving = state.savingUnderWay(id);
+        // No manifest is written for a stop that is not final, and that may be waiting for an output.
         if (saving.filter(it ->
                         it.phase() == SaveStatus.Phase.COPYING && it.partsLeft().isEmpty())
+                .filter(_ -> state.stopAt(id).map(Stop::isFinal).orElse(true))
                 .isPresent()) {
             return Optional.of("savepoint " + id + " is all but complete; delete it when it is");
         }
@@ -155,10 +157,12 @@ public final class SavepointTaker {
         return Optional.empty();
     }
 
-    /** Fails the savepoint that is under way, if it has no cut yet. */
-    public void failUncut(String why) {
+    /** Fails the savepoint that is under way, if it has no cut yet, or has yet to copy a part that lies in the journal. */
+    public void failIfItNeedsTheJournal(String why) {
         state.savingUnderWay()
-                .filter(saving -> saving.phase() == SaveStatus.Phase.CUTTING)
+                .filter(saving -> saving.phase() == SaveStatus.Phase.CUTTING
+                        || saving.partsLeft().stream()
+                                .anyMatch(part -> !part.spans().isEmpty()))
                 .ifPresent(_ -> end(Optional.of(why)));
     }
 

@@ -255,7 +255,7 @@ public final class Processor {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
-        if (!input.isEmpty() && awaitsTables()) {
+        if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
             return Optional.of(Wait.TABLE);
         }
         if (window.awaited() != null) {
@@ -266,6 +266,11 @@ public final class Processor {
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    /** It may begin a load of timers, and say so only when it is asked again. */
+    private boolean hasTimerDue() {
+        return timers != null && timers.firstDue(input.watermark(), nowMillis()).isPresent();
     }
 
     private boolean awaitsTables() {
