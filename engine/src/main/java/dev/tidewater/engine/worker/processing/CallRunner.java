@@ -197,11 +197,7 @@ final class CallRunner {
     private void ask(PendingCall pending, JobCall<?, ?> call, Outcome.Asks asks) {
         pending.hasAsked = true;
         int attempt = pending.attempts;
-        // Events with no key have no order to keep.
-        Object asker = call.isKeyed()
-                ? new ServiceRequests.Key(
-                        partition, pending.key.cached.hash(), ByteBuffer.wrap(pending.key.cached.bytes()))
-                : pending;
+        Object asker = askerOf(pending, call);
         BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
         workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
@@ -209,6 +205,18 @@ final class CallRunner {
                 wake(pending, call);
             }
         });
+    }
+
+    /** Only records with no key have no order to keep. */
+    private Object askerOf(PendingCall pending, JobCall<?, ?> call) {
+        if (!call.isKeyed() && pending.work instanceof OfEvent event) {
+            return event.recordKey()
+                    .<Object>map(key ->
+                            new ServiceRequests.Key(partition, event.batch().hashes()[event.index()], key))
+                    .orElse(pending);
+        }
+        return new ServiceRequests.Key(
+                partition, pending.key.cached.hash(), ByteBuffer.wrap(pending.key.cached.bytes()));
     }
 
     /** A reply would only wait in memory. The call asks again when it is resumed, which needs room or its turn. */

@@ -161,9 +161,10 @@ final class CallWindow {
         }
         timerTurnsUntilSearch -= wasTimer ? 1 : 0;
         List<PendingCall> cancelled = cancelledByHead(key);
-        discard(head);
+        PendingCall retired = head;
+        discard(retired);
         cancelled.forEach(this::discard);
-        PendingCall next = calls.onKeyChanged(key);
+        PendingCall next = calls.onKeyChanged(key, retired);
         if (next != null && !next.hasEnded) {
             enqueue(next, eventsToStart);
         }

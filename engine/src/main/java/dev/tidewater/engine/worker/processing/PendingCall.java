@@ -6,8 +6,11 @@ import dev.tidewater.engine.state.RunAheadBudget;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,16 @@ final class PendingCall {
     record OfEvent(InputBatch batch, int index, long nowMillis) implements Work {
         long offset() {
             return batch.records().offsets()[index];
+        }
+
+        /** A copy of the record's own key, which a stage that keeps no state has nowhere else. */
+        Optional<ByteBuffer> recordKey() {
+            int start = batch.records().keyStarts()[index];
+            int length = batch.records().keyLengths()[index];
+            return length < 0
+                    ? Optional.empty()
+                    : Optional.of(
+                            ByteBuffer.wrap(Arrays.copyOfRange(batch.records().data(), start, start + length)));
         }
     }
 

@@ -10,15 +10,18 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,10 @@ final class PendingCalls {
     private final Deque<PendingCall> events = new ArrayDeque<>();
     private final Map<KeyedTimer, PendingCall> byTimer = new LinkedHashMap<>();
     private final IdentityHashMap<CachedKey, PendingCall.Key> keys = new IdentityHashMap<>();
+
+    /** The same for a stage that keeps no state, where one cached key stands for all. */
+    private final Map<ByteBuffer, PendingCall.Key> recordKeys = new HashMap<>();
+
     private long lastEventOffset = -1;
     private long latestNowMillis;
 
@@ -161,16 +168,17 @@ final class PendingCalls {
             if (keys.remove(pending.key.cached) != null) {
                 pending.key.share.release(pending.key.cached);
             }
+            recordKeyOf(pending.work).ifPresent(recordKeys::remove);
             pending.key.cached.setRetained(false);
         }
     }
 
     /** Makes all that has been started on a key stale, and returns its next event. */
     @Nullable
-    PendingCall onKeyChanged(CachedKey key) {
+    PendingCall onKeyChanged(CachedKey key, @Nullable PendingCall retired) {
         PendingCall.Key shared = keys.get(key);
         if (shared == null) {
-            return null;
+            return retired == null ? null : retired.key.events.peekFirst();
         }
         shared.version++;
         return shared.events.peekFirst();
@@ -191,11 +199,19 @@ final class PendingCalls {
         return timer.timer().domain() == Timer.Domain.PROCESSING_TIME;
     }
 
-    /** A stage without keys has no state, so none of its calls depends on another. */
+    private Optional<ByteBuffer> recordKeyOf(PendingCall.Work work) {
+        return !isKeyed && work instanceof OfEvent event ? event.recordKey() : Optional.empty();
+    }
+
+    /** In a stage with no state no call becomes stale, but the records of one key still keep their order. */
     private PendingCall add(CachedKey key, PendingCall.Work work, long watermark, RunAheadBudget.Share share) {
-        PendingCall.Key shared = keys.get(key);
+        Optional<ByteBuffer> recordKey = recordKeyOf(work);
+        PendingCall.Key shared = recordKey.isPresent() ? recordKeys.get(recordKey.get()) : keys.get(key);
         if (shared == null) {
             shared = new PendingCall.Key(key, share);
+            if (recordKey.isPresent()) {
+                recordKeys.put(recordKey.get(), shared);
+            }
             if (isKeyed) {
                 keys.put(key, shared);
                 share.retain(key);
