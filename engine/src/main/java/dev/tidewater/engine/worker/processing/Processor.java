@@ -93,7 +93,7 @@ public final class Processor {
         this.timers = layout.hasTimers(partition)
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
-        this.keys = new RangeKeys(call, cache, partition, hash -> sealed.watermarkOf(hash));
+        this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());

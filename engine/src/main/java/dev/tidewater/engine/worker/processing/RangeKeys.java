@@ -45,7 +45,10 @@ final class RangeKeys {
         return records.keyLengths()[index] >= (call.stage().isInternal() ? 0 : 1);
     }
 
-    /** A merged range can have keys that are ahead of its own watermark. */
+    /**
+     * A merged range can have keys that are ahead of its own watermark. This is as of the epoch's start, since a commit's watermark moves
+     * on while that of the pending timers stands still.
+     */
     long leastWatermarkOf(CachedKey key) {
         return watermarkOfHash.applyAsLong(key.hash());
     }
