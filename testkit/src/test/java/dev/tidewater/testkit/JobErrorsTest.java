@@ -124,6 +124,17 @@ class JobErrorsTest {
     }
 
     @Test
+    void aViewWhoseAnswerACodecRefusesDoesNotSayThatTheKeyHasNoState() {
+        JobHarness job = JobHarness.start(() -> stage().answering((key, _) -> Codecs.STRING.encode(key.substring(0, 1)))
+                .process((_, _, _) -> {}));
+
+        assertThatThrownBy(() -> job.view("in", Character.toString(0x1F30A)))
+                .hasMessageContaining("the job's view threw")
+                .hasMessageContaining("BadRecordException");
+        assertThat(job.view("in", "good")).hasValue("g");
+    }
+
+    @Test
     void aRangeThatIsBlockedQuotesOnlyTheStartOfAHugeReason() {
         JobHarness job = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .process((_, word, _) -> {

@@ -266,11 +266,14 @@ public final class JobCall<K, V> implements Context {
         Outcome outcome = parking.start(() -> {
             refusal = null;
             access.begin(ofKey, readPins, false);
+            boolean isAKey = false;
             try {
-                KeyState state = new StateAt(access, nowMillis, atWatermark);
-                answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), state);
+                K decoded = stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length);
+                isAKey = true;
+                answer[0] = view.read(decoded, new StateAt(access, nowMillis, atWatermark));
             } catch (BadRecordException e) {
-                return unlessRefused(Outcome.DONE);
+                // Bytes that are no key have no state. A view that fails says nothing of that.
+                return unlessRefused(isAKey ? new Outcome.Failed(e) : Outcome.DONE);
             } catch (Throwable e) {
                 return new Outcome.Failed(JobFailure.of(e));
             }
