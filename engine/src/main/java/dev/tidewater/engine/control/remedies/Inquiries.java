@@ -75,7 +75,8 @@ final class Inquiries {
                 awaitingCopy()
                         .map(call -> "every range of its partition waits before " + call.site()
                                 + " until the store has the decision that it gives no time. That takes a store that answers, and the end of"
-                                + " any move or savepoint"));
+                                + " any move or savepoint. To go on without the record: "
+                                + call.site().skipCommand() + " --force"));
     }
 
     private String whoWaitsAt(CallSite site) {
