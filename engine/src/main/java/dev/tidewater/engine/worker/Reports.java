@@ -85,13 +85,14 @@ final class Reports {
 
     private Report report(Optional<Vitals> vitals, List<Checkpoint> stored) {
         Committer committer = workshop.committer();
+        List<Checkpoint> released = ranges.stream()
+                .flatMap(range -> range.unloggedClosing().stream())
+                .toList();
         return new Report(
                 stance.get(),
                 committer.restatement(),
                 committer.recoveryPoint(),
-                ranges.stream()
-                        .flatMap(range -> range.unloggedClosing().stream())
-                        .toList(),
+                released,
                 ranges.stream()
                         .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
                         .toList(),
@@ -116,6 +117,7 @@ final class Reports {
                 committer.unjournaledReceipts(),
                 unreachedInputs.partitions(),
                 committer.repeats(),
+                released.isEmpty() && stored.isEmpty() ? List.of() : committer.lateCopies(),
                 ranges.stream().flatMap(HeldRange::unreadTimes).toList());
     }
 
