@@ -41,6 +41,8 @@ Their neighbours show that sound jobs do not wait.
 
 On real processes, a lone Kafka 4.4 broker that was killed and started again took the journal from leader epoch 0 to 2. The failover of a frozen worker then waited, and `status` said so. Five seconds after that worker was killed the job was healthy, with 3,000 of 3,000 results.
 
+The late batch was staged on real processes too. The broker lost a commit, and that commit's first batch was sent to it byte for byte after the failover. On `2c11d9d9` the broker took it, and a result came twice. With the fence it was refused, and all 400 results were right.
+
 ## Attacked
 How long a sound job waits was measured on real processes, with Kafka 4.4 and a failure timeout of 3 s. Every result was right. The time of a failover is measured and not promised.
 

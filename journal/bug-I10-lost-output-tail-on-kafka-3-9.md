@@ -1,6 +1,6 @@
 # I10. On Kafka 3.9 an output's lost tail could go unreported
 
-**Open.** Rank 3, lost data. On Kafka 3.9, if an output's only copy loses its tail in the first seconds after a job has moved here from an earlier build, `status` may not report the results that are gone. Use Kafka 4.4, or give outputs three replicas.
+**Open.** Rank 3, lost data. On Kafka 3.9, if an output's only copy loses results of an earlier build, and that build or another program writes past them before this build first looks, `status` may not report that they are gone. No fix is possible, since nothing recorded what was there. Use Kafka 4.4, or give outputs three replicas.
 
 ## How it showed
 It was found by reading, with the fix of [K51](bug-K51-kafka-3-9-and-lost-disks.md), and a real 3.9 broker confirms it.
@@ -20,11 +20,19 @@ The loss is then reported as on 4.4, with the same way out.
 
 **What it cost.** On 3.9, ten more bytes for a receipt, a few requests for each receipt after a new socket, and a few more for each search. `Receipt` gained a field, which older builds skip. On 4.4 nothing is stored or fetched.
 
-A receipt that an earlier build made may name no batch, and gets one at the first survey. Nothing records what was there before that. As on 4.4, a batch that retention or compaction has removed proves nothing.
+**A receipt that an earlier build made may name no batch.** It then shows a loss only while the log is shorter, and the job's own first results after the move used to hide that. So the first leader on such a broker now reads the open terms' journals, and finds the batch
+of every such receipt there and in the control log (`EarlierReceipts`). Until that is logged, it admits no worker and closes no term, so nothing of this build can publish over them.
+
+That costs a job on 3.9 one wait, at its first start on this build. If one of those journals or outputs is offline, the whole job waits for it. `status` says so, and `accept-loss` ends the wait. The control log has a new field, which an earlier build skips.
+
+As on 4.4, a batch that retention or compaction has removed proves nothing.
 
 ## Test
 `UnseenRestartTest` has a crash right after a search, right after an election, and one after which the publisher writes once and dies. Eight of its nine cases were seen to fail with these rules taken out.
 `LoneCopyIT.theReceiptOfASearchShowsALostTailOnKafka39` and `aLostTailIsSeenOnKafka39` cut the log of a real 3.9 broker. The first failed with the rules taken out.
+
+`EarlierReceiptsTest` moves a job here in the simulator. Its first two cases, with the receipt in the control log and in a journal, found a healthy job with a result missing until the job was made to wait.
+On real processes, a job of the build before `d9ea1e57` was stopped, its lone 3.9 broker lost 40 results and kept its leader epoch, and the job was started again with input waiting. On `2c11d9d9` it was healthy. With the wait, `status` named the loss.
 
 ## Attacked
 The first fix doubted only the receipts that were held when a new socket was noticed, and only in memory. So it missed those that a controller took over from a dead worker afterwards, as after a crash of one machine with both on it.
@@ -32,4 +40,11 @@ A process that wrote to an old broker and never read from one did not know it fo
 
 No receipt was taken for lost while 3.9 compacted and then deleted a topic with tombstones and aborted transactions.
 
-What is left is a receipt of an earlier build that names no batch, until its first survey. That has no test.
+## What is left cannot be fixed
+Take two runs that end with the same output, in one leader epoch: a result at offset 0, and another writer's record at offset 1. In both, an earlier build has left a receipt that says only "this log had reached offset 2".
+
+- In the first, the other writer's record came second, and a search then found that end. Nothing was lost.
+- In the second, a result of the job lay at offset 1. The broker crashed and lost it, and the other writer's record took its place.
+
+Once the term has ended and its journal is trimmed, the control log and the output are the same in both runs when this build first starts. So it must either report a loss in the first or miss the one in the second, and no wait helps, since it all happened before.
+The same holds for the results of release 0.1, which made no receipts at all. `EarlierReceiptsTest.aStrangersRecordDoesNotHideALossFromBeforeTheFirstLook` stages the second run, and is expected to fail.

@@ -82,7 +82,7 @@ public final class ReceiptWatch {
         return unseenRestarts == unseenRestartsWhenSent ? visit : newVisit(ports);
     }
 
-    static long newVisit(Ports ports) {
+    public static long newVisit(Ports ports) {
         return ports.random().nextLong(1, Long.MAX_VALUE);
     }
 

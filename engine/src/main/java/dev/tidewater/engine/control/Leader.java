@@ -17,6 +17,7 @@ import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.control.membership.TermCloser;
 import dev.tidewater.engine.control.planning.Planning;
+import dev.tidewater.engine.control.remedies.EarlierReceipts;
 import dev.tidewater.engine.control.remedies.HungCalls;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
 import dev.tidewater.engine.control.remedies.LostTails;
@@ -78,6 +79,7 @@ final class Leader implements Exchange.Handler {
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
 
+    private final EarlierReceipts earlierReceipts;
     private final LostTails lostTails;
     private final RepeatedResults repeats;
     private final Overview overview;
@@ -108,7 +110,8 @@ final class Leader implements Exchange.Handler {
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
-        this.lostTails = new LostTails(context, closingTerms);
+        this.earlierReceipts = new EarlierReceipts(context);
+        this.lostTails = new LostTails(context, closingTerms, earlierReceipts);
         this.repeats = new RepeatedResults(context);
         this.remedies = new Remedies(
                 context,
@@ -146,6 +149,7 @@ final class Leader implements Exchange.Handler {
         leader.markers.start(site);
         leader.challenges.start();
         leader.journal.start();
+        leader.earlierReceipts.start();
         leader.lostTails.start();
         copies.start();
         leader.repeats.start();
@@ -179,7 +183,7 @@ final class Leader implements Exchange.Handler {
             case Message.Join join
             when !join.job().equals(context.topics().job()) ->
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
-            case Message.Join _ when !hasJournal() || decisions.isBacklogged() -> {}
+            case Message.Join _ when !hasJournal() || decisions.isBacklogged() || !earlierReceipts.areNamed() -> {}
             case Message.Join join -> {
                 closingTerms.onJoin(join);
                 admissions.consider(join).ifPresent(assignments::resend);
@@ -306,12 +310,13 @@ final class Leader implements Exchange.Handler {
                 .orElse(0L);
         // If the admission never counts, a later leader gives the same number and journal to another producer id, and
         // this one would publish that term's outputs a second time.
-        decisions.whenDurable(() -> state.findMember(member.term())
+        Runnable close = () -> state.findMember(member.term())
                 .ifPresent(_ -> closingTerms.close(
                         member,
                         from,
                         new TermCloser.LastHeard(commits, roster.isSeenGone(member.term())),
-                        (closings, fenceOffset) -> end(member, closings, fenceOffset))));
+                        (closings, fenceOffset) -> end(member, closings, fenceOffset)));
+        earlierReceipts.whenNamed(() -> decisions.whenDurable(close));
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
@@ -351,6 +356,7 @@ final class Leader implements Exchange.Handler {
         replies.tick();
         closingTerms.tick();
         remedies.tick();
+        earlierReceipts.tick();
         lostTails.tick();
         if (hasJournal()) {
             unusedJournals.tick();

@@ -177,18 +177,23 @@ public sealed interface ControlEvent {
             @Field(90) List<Partition> unsurveyed,
             @Field(91) List<Partition> surveyed,
             @Field(155) List<LateEnds> late,
-            @Field(156) List<Term> noLongerLate)
+            @Field(156) List<Term> noLongerLate,
+            @Field(value = 157, optional = true) boolean receiptsAreNamed)
             implements OfTails {
         public TailsLeft(
                 List<Receipt> receipts,
                 List<LoggedTails.Unchecked> unchecked,
                 List<Partition> unsurveyed,
                 List<Partition> surveyed) {
-            this(receipts, unchecked, unsurveyed, surveyed, List.of(), List.of());
+            this(receipts, unchecked, unsurveyed, surveyed, List.of(), List.of(), false);
         }
 
         public static TailsLeft ofNoLongerLate(Term term) {
-            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(term));
+            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(term), false);
+        }
+
+        public static TailsLeft ofNamedReceipts() {
+            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), true);
         }
 
         public TailsLeft(List<Receipt> receipts, List<LoggedTails.Unchecked> unchecked) {

@@ -212,7 +212,8 @@ final class TailCheck {
                 : List.of();
         if (!unwatched.isEmpty() || !unchecked.isEmpty() || !late.isEmpty()) {
             context.decisions()
-                    .decide(new ControlEvent.TailsLeft(unwatched, unchecked, List.of(), List.of(), late, List.of()));
+                    .decide(new ControlEvent.TailsLeft(
+                            unwatched, unchecked, List.of(), List.of(), late, List.of(), false));
         }
     }
 
