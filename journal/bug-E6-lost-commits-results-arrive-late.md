@@ -3,7 +3,7 @@
 **Open.** Rank 3, wrong answer. If Kafka loses a journal's last commit just as its worker fails, and a result of that commit is held up until after the failover and until its output has changed its leader, that result is published twice, which `status` then says. Keep the journal on three replicas with unclean elections off, and under ACLs give the job Write on the transactional id `tidewater-fence`, without which no change of leader is needed.
 
 ## How it showed
-It was noted in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.
+It was noted by a reviewer, in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.
 
 ## Cause
 `TailCheck` asks each output once how far the fenced term's producer got. The batch had not arrived then. It has the next sequence of that producer and a stamp that is young enough, so the broker takes it.

@@ -3,6 +3,7 @@
 **Open.** Rank 3, lost data. On Kafka 3.9, if an output's only copy loses results of an earlier build, and that build or another program writes past them before this build first looks, `status` may not report that they are gone. No fix is possible, since nothing recorded what was there. Use Kafka 4.4, or give outputs three replicas.
 
 ## How it showed
+Found during the fix of K51; whether by its developer or by a reviewer is not recorded.
 It was found by reading, with the fix of [K51](bug-K51-kafka-3-9-and-lost-disks.md), and a real 3.9 broker confirms it.
 
 ## Cause
