@@ -24,7 +24,7 @@ The repeat is now prevented while the worker is not thought to be gone, or while
 It costs availability. A worker that is frozen, cut off or has lost power while its journal passes two leader epochs has its ranges down until it is back, or for the outputs' limit on old stamps, which is five minutes by default.
 Two clean elections in a row look the same. A first version waited twice as long, to allow for a journal's broker whose clock is ahead, and a sound job in the simulator then did not catch up in time. A repeat that such a clock lets in is now only reported. A join and the control log have new fields, which an earlier build skips.
 
-The fence costs such a failover one more write and one more search for each output partition. On Kafka before 4.1 that is every failover. Brokers count each of those writes as failed.
+The fence costs such a failover one more write and one more search for each output partition. On Kafka before 4.1 that is every failover. Brokers count each of those writes as failed, and one that has a transaction coordinator logs a line for each. With 1,000 output partitions on one real broker, such a term ended 1.9 s after its fence.
 
 **What is left.** The fence is in one broker's memory, and only a leader takes it. So a batch that is on its way to another replica is still taken if that replica becomes the leader before the batch arrives, within the five minutes of its stamp.
 A failover also goes on with no fence if the job lacks the right, if the brokers verify no transactions, or if three tries get no answer. The controller's log warns of the first two. `status` reports the repeat in all of these cases.

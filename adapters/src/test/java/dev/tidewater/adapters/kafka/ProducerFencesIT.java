@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,12 +39,7 @@ class ProducerFencesIT {
     @ParameterizedTest
     @ValueSource(strings = {"4.4", "3.9"})
     void aFencedProducersLaterBatchesAreRefusedAndNothingIsWritten(String version) throws IOException {
-        assumeTrue(
-                version.equals("4.4")
-                        || Files.exists(
-                                Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
-                "'./tidewater test' fetches Kafka 3.9");
-        System.setProperty(VERSION, version);
+        use(version);
         try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
             assertFencesHold(kafka);
 
@@ -57,8 +51,10 @@ class ProducerFencesIT {
         }
     }
 
-    @Test
-    void aBrokerThatVerifiesNoTransactionsFencesNobodyAndWritesNothing() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"4.4", "3.9"})
+    void aBrokerThatVerifiesNoTransactionsFencesNobodyAndWritesNothing(String version) throws IOException {
+        use(version);
         try (KafkaFixture kafka = new KafkaFixture(directory, 1, "transaction.partition.verification.enable=false")) {
             Partition partition = new Partition(kafka.createTopic(1), 0);
             long producer = newProducer(kafka);
@@ -70,6 +66,15 @@ class ProducerFencesIT {
             assertThat(TruncationIT.publish(kafka, partition, producer, 1).end().offset())
                     .isEqualTo(2);
         }
+    }
+
+    private static void use(String version) {
+        assumeTrue(
+                version.equals("4.4")
+                        || Files.exists(
+                                Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
+                "'./tidewater test' fetches Kafka 3.9");
+        System.setProperty(VERSION, version);
     }
 
     private static void assertFencesHold(KafkaFixture kafka) {
