@@ -9,10 +9,12 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.time.MixedRecords;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -136,6 +138,7 @@ public final class UnreadCopy {
     /**
      * Returns how many records it copied. Nobody may write to either topic meanwhile.
      *
+     * @param hasEventTime whether the stage has, so that {@link MixedRecords} must be marked
      * @param onLoss is told, before anything is copied, of each partition that lacks a saved offset or unread records, and may throw
      * @throws KafkaSetupException if the copy would not be exact, or Kafka fails
      */
@@ -144,6 +147,7 @@ public final class UnreadCopy {
             Savepoint.Input input,
             SavedPositions saved,
             Partitioner partitioner,
+            boolean hasEventTime,
             String target,
             KeyOrder order,
             Consumer<List<String>> onLoss,
@@ -187,7 +191,8 @@ public final class UnreadCopy {
                 UnreadCopy copy = new UnreadCopy(admin, consumer, producer, log, saved);
                 copy.requireEmpty(to);
                 progress.onBegun(Leader.idOf(empty.topicId()));
-                long copied = copy.copy(partitionsOf(input.topic(), partitions), to, partitioner, order, onLoss);
+                long copied = copy.copy(
+                        partitionsOf(input.topic(), partitions), to, partitioner, hasEventTime, order, onLoss);
                 progress.onFinished(Leader.idOf(empty.topicId()));
                 return copied;
             }
@@ -214,6 +219,7 @@ public final class UnreadCopy {
             List<TopicPartition> from,
             List<TopicPartition> to,
             Partitioner partitioner,
+            boolean hasEventTime,
             KeyOrder order,
             Consumer<List<String>> onLoss)
             throws ExecutionException, InterruptedException {
@@ -249,7 +255,13 @@ public final class UnreadCopy {
         long nowMillis = System.currentTimeMillis();
         LongSummaryStatistics ages = new LongSummaryStatistics();
         LongSummaryStatistics sizes = new LongSummaryStatistics();
+        Map<Integer, Integer> firstSources = new HashMap<>();
+        BitSet mixed = new BitSet();
         merge.survey(order, record -> {
+            int home = homeOf(record, to.size(), partitioner);
+            if (hasEventTime && firstSources.computeIfAbsent(home, _ -> record.partition()) != record.partition()) {
+                mixed.set(home);
+            }
             ages.accept(record.timestamp() < 0 ? 0 : nowMillis - record.timestamp());
             sizes.accept(UnreadMerge.bytesOf(record));
         });
@@ -269,7 +281,7 @@ public final class UnreadCopy {
             onLoss.accept(compacted);
         }
         requireKept(from.getFirst().topic(), to.getFirst().topic(), Math.max(0, ages.getMax()), sizes.getSum());
-        merge.forEach(record -> send(record, to, partitioner));
+        merge.forEach(record -> send(record, to, partitioner, mixed));
         producer.flush();
         requireNoFailure();
         if (copied != sizes.getCount()) {
@@ -358,16 +370,26 @@ public final class UnreadCopy {
         }
     }
 
-    private void send(ConsumerRecord<byte[], byte[]> record, List<TopicPartition> to, Partitioner partitioner) {
+    private static int homeOf(ConsumerRecord<byte[], byte[]> record, int partitions, Partitioner partitioner) {
+        byte[] key = record.key();
+        return key == null || partitioner == Partitioner.NONE
+                ? record.partition() % partitions
+                : Keys.partition(partitioner, key, 0, key.length, partitions);
+    }
+
+    /** @param mixed the partitions of the target that get records from more than one of the source's */
+    private void send(
+            ConsumerRecord<byte[], byte[]> record, List<TopicPartition> to, Partitioner partitioner, BitSet mixed) {
         requireNoFailure();
         copied++;
-        byte[] key = record.key();
-        int home = key == null || partitioner == Partitioner.NONE
-                ? record.partition() % to.size()
-                : Keys.partition(partitioner, key, 0, key.length, to.size());
+        int home = homeOf(record, to.size(), partitioner);
+        if (mixed.get(home)) {
+            record.headers().remove(MixedRecords.HEADER).add(MixedRecords.HEADER, new byte[0]);
+        }
         Long timestamp = record.timestamp() < 0 ? null : record.timestamp();
         var _ = producer.send(
-                new ProducerRecord<>(to.getFirst().topic(), home, timestamp, key, record.value(), record.headers()),
+                new ProducerRecord<>(
+                        to.getFirst().topic(), home, timestamp, record.key(), record.value(), record.headers()),
                 (_, error) -> {
                     if (error != null) {
                         failure.compareAndSet(null, error);

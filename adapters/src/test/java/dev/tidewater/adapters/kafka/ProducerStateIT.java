@@ -131,6 +131,7 @@ class ProducerStateIT {
                         input,
                         new SavedPositions(savepoint, 0),
                         Partitioner.NONE,
+                        false,
                         target.topic(),
                         KeyOrder.AGREED,
                         losses -> {

@@ -273,6 +273,11 @@ public record JobSchema(
                 .findFirst();
     }
 
+    public boolean hasEventTimeIn(String name) {
+        return stages.stream()
+                .anyMatch(stage -> stage.name().equals(name) && stage.wiring().contains(", with event time"));
+    }
+
     private boolean hasTimersIn(String name) {
         return stages.stream()
                 .anyMatch(stage -> stage.name().equals(name) && stage.wiring().endsWith(WITH_TIMERS));

@@ -104,6 +104,9 @@ public final class BoundedLateness implements WatermarkRule {
             return HOLD;
         }
         doubtfulInARow = millis == NONE ? doubtfulInARow : 0;
+        if (MixedRecords.isMarked(records, index)) {
+            return NONE;
+        }
         watermark = Math.max(watermark, behind(millis));
         return behind(millis);
     }

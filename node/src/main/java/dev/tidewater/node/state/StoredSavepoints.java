@@ -117,17 +117,19 @@ public final class StoredSavepoints {
         Partitioner partitioner =
                 savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
         SavedPositions saved = new SavedPositions(savepoint, savepoint.inputs().indexOf(input));
-        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target, order, onLoss, new UnreadCopy.Progress() {
-            @Override
-            public void onBegun(TopicId topic) throws IOException {
-                catalog.beginCopy(id, topic);
-            }
+        boolean timed = savepoint.writers().getLast().hasEventTimeIn(input.stage());
+        return UnreadCopy.run(
+                kafkaConfig, input, saved, partitioner, timed, target, order, onLoss, new UnreadCopy.Progress() {
+                    @Override
+                    public void onBegun(TopicId topic) throws IOException {
+                        catalog.beginCopy(id, topic);
+                    }
 
-            @Override
-            public void onFinished(TopicId topic) throws IOException {
-                catalog.finishCopy(id, topic);
-            }
-        });
+                    @Override
+                    public void onFinished(TopicId topic) throws IOException {
+                        catalog.finishCopy(id, topic);
+                    }
+                });
     }
 
     private Catalog.Entry entryOf(SavepointId id) throws IOException {
