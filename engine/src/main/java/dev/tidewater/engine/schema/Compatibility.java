@@ -160,6 +160,12 @@ public final class Compatibility {
             return Optional.of("has %s as a %s, but it is stored as a %s; use a new name"
                     .formatted(state, read.kind(), written.kind()));
         }
+        // A stored end does not say which clock it is of.
+        if (!JobSchema.areAlike(read.clock(), written.clock())) {
+            return Optional.of(
+                    "has %s expire in %s, but it is stored with ends in %s; put its time to live back, or use a new name"
+                            .formatted(state, read.clock(), written.clock()));
+        }
         // A key in another format would be another key, so here it is not enough to be able to read the old.
         if (!JobSchema.areAlike(read.keyFormat(), written.keyFormat())) {
             return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'%s"

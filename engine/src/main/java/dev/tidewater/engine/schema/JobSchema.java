@@ -8,6 +8,8 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.RecordFormat;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.StoredExpiry;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
@@ -70,13 +72,24 @@ public record JobSchema(
     /**
      * @param keyFormat that of a map's keys
      * @param keyFields those of a map's keys, if their codec describes them
+     * @param clock by which it expires, if it does. Earlier builds did not say
      */
     public record StateSchema(
             @Field(1) String name,
             @Field(2) Kind kind,
             @Field(3) String keyFormat,
             @Field(4) Formats values,
-            @Field(value = 5, optional = true) String keyFields) {}
+            @Field(value = 5, optional = true) String keyFields,
+            @Field(value = 158, optional = true) String clock) {
+        StateSchema(String name, Kind kind, String keyFormat, Formats values, String keyFields) {
+            this(name, kind, keyFormat, values, keyFields, "");
+        }
+
+        StateSchema expiringIn(Timer.Domain domain) {
+            String words = domain == Timer.Domain.EVENT_TIME ? "event time" : "processing time";
+            return new StateSchema(name, kind, keyFormat, values, keyFields, words);
+        }
+    }
 
     /** How a state is laid out in cells. */
     public enum Kind {
@@ -324,11 +337,20 @@ public record JobSchema(
                         : stage.keyCodec().format(),
                 stage.isInternal() ? Optional.of(Formats.of(stage.valueCodec())) : Optional.empty(),
                 stage.states().stream()
-                        .map(JobSchema::describe)
+                        .map(spec -> describe(stage, spec))
                         .sorted(Comparator.comparing(StateSchema::name))
                         .toList(),
                 stage.isInternal() ? fieldsOf(stage.keyCodec()) : "",
                 stage.isInternal() ? sidesOf(stage.valueCodec()) : "");
+    }
+
+    private static StateSchema describe(Stage<?, ?> stage, StateSpec spec) {
+        StateSchema state = describe(spec);
+        return StoredExpiry.of(stage).values().stream()
+                .filter(expiry -> expiry.isStoredAs(spec.name()))
+                .findFirst()
+                .map(expiry -> state.expiringIn(expiry.domain()))
+                .orElse(state);
     }
 
     /** The names alone, which is all that a read needs to compare. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
@@ -11,9 +12,12 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class CompatibilityTest {
@@ -96,6 +100,30 @@ class CompatibilityTest {
         assertThat(Compatibility.ofRecords(sending(V1), sending(V1_READING_V2))).isEmpty();
         assertThat(Compatibility.ofRecords(sending(V1_READING_V2), sending(V2))).isEmpty();
         assertThat(obstacle(sending(V1), sending(V2))).contains("records of format 'n/2'");
+    }
+
+    @Test
+    void aTimeToLiveMayChangeItsLengthButNotItsClock() {
+        Ttl byEvents = Ttl.inEventTime(Duration.ofDays(1));
+        Ttl byTheClock = Ttl.inProcessingTime(Duration.ofDays(1));
+        List<Function<Ttl, Stage.Builder<String, byte[]>>> kinds = List.of(
+                ttl -> timed().expiring(new ValueSpec<>("n", V1), ttl),
+                ttl -> timed().expiring(new ListSpec<>("n", V1), ttl),
+                ttl -> timed().expiring(new MapSpec<>("n", Codecs.STRING, V1), ttl));
+
+        for (Function<Ttl, Stage.Builder<String, byte[]>> kind : kinds) {
+            Function<Ttl, JobSchema> schema = kind.andThen(CompatibilityTest::schemaOf);
+            assertThat(obstacle(schema.apply(byTheClock), schema.apply(byEvents)))
+                    .contains("expire in processing time, but it is stored with ends in event time");
+            assertThat(obstacle(schema.apply(byEvents), schema.apply(byTheClock)))
+                    .contains("expire in event time, but it is stored with ends in processing time");
+            assertThat(obstacle(schema.apply(Ttl.inEventTime(Duration.ofDays(2))), schema.apply(byEvents)))
+                    .isEmpty();
+        }
+    }
+
+    private static Stage.Builder<String, byte[]> timed() {
+        return stage().eventTime(EventTime.<byte[]>of(_ -> 0, Duration.ZERO).lateTo("late"));
     }
 
     private static String obstacle(JobSchema reader, JobSchema... writers) {
