@@ -19,7 +19,7 @@ A job of one worker does not wait, nor does one that is [short of workers](bug-X
 A one-way change can no longer be tried on one worker without a spare. `upgrade` takes as much longer as a savepoint does, and the savepoint stays until it is deleted.
 
 What is left cannot be fixed by any choice of owner. Once new code has committed a value that only it can read, and every process with that code is dead, no live process can compute that key's next result.
-An `upgrade` that is interrupted before its savepoint is complete takes it when it is run again, since the cluster's directory notes that it is owed.
+An `upgrade` that is interrupted before its savepoint is complete takes it when it is run again, since it has [started no new worker](bug-TO1-savepoint-of-an-upgrade-has-the-new-format.md) by then.
 
 ## Test
 `UpgradeFailoverTest.aLoneWorkerWithTheNewCodeIsGivenNothingSoItsDeathStrandsNothing` has the first reproduction, and `SavepointsIT` the savepoint.

@@ -146,7 +146,7 @@ class SavepointsIT {
 
         Blueprint before = cluster.record().blueprint();
         Path second = jarOf(Shop.Second.class);
-        // This one is killed as its first worker starts, so it leaves the savepoint to the next.
+        // This one is killed as its first worker starts, and its savepoint must do for the next.
         try (Run _ = cluster.runCold("upgrade", "--jar", second)) {
             await().atMost(Run.PATIENCE)
                     .until(() -> !cluster.record().blueprint().equals(before));
@@ -304,6 +304,60 @@ class SavepointsIT {
                         Stream.concat(Stream.of("get"), Stream.of(arguments)).toArray())
                 .succeeds();
         return (List<Map<String, Object>>) JSON.std.mapFrom(answer).get("results");
+    }
+
+    @Test
+    @Order(100)
+    void theOldCodeStartsFromTheSavepointOfAnUpgradeThoughTheJobWasAWorkerShort() throws IOException {
+        Path first = jarOf(Shop.class);
+        try (TestCluster shortOfOne = new TestCluster(directory.resolve("short"));
+                TestCluster back = new TestCluster(directory.resolve("back"))) {
+            shortOfOne
+                    .upCold("--jar", first, "--workers=2", "--partitions=2", "--unflushed", "--worker-heap=256m")
+                    .succeeds();
+            shortOfOne.kill("w2");
+            shortOfOne.awaitStatus(
+                    status -> status.running() && status.workers().size() == 1);
+
+            shortOfOne.runCold("upgrade", "--jar", jarOf(Shop.Second.class)).succeeds();
+
+            List<SavepointInfo> taken = new RemoteSavepoints(new LocalCluster(shortOfOne.directory()).job()).list();
+            assertThat(taken).hasSize(1);
+            back.upCold(
+                            "--jar=" + first,
+                            "--name=back",
+                            "--from-savepoint=" + taken.getFirst().id(),
+                            "--allow-repeats",
+                            "--store=" + shortOfOne.directory().resolve("store"),
+                            "--bootstrap=" + shortOfOne.status().bootstrap(),
+                            "--partitions=2",
+                            "--workers=1",
+                            "--worker-heap=256m")
+                    .succeeds();
+        }
+    }
+
+    @Test
+    @Order(101)
+    void anUpgradeOfAJobWithNoWorkerSaysThatItCanTakeNoSavepoint() throws IOException {
+        try (TestCluster idle = new TestCluster(directory.resolve("idle"))) {
+            idle.upCold(
+                            "--jar",
+                            jarOf(Shop.class),
+                            "--workers=1",
+                            "--partitions=2",
+                            "--unflushed",
+                            "--worker-heap=256m")
+                    .succeeds();
+            idle.kill("w1");
+
+            assertThat(idle.runCold("upgrade", "--jar", jarOf(Shop.Second.class))
+                            .failsInOneLine())
+                    .contains("nothing was changed", "no worker", "--no-savepoint");
+
+            idle.runCold("upgrade", "--jar", jarOf(Shop.Second.class), "--no-savepoint")
+                    .succeeds();
+        }
     }
 
     private static Path jarOf(Class<? extends Shop> version) throws IOException {

@@ -23,7 +23,6 @@ import java.util.function.Supplier;
 /** A local cluster's files. */
 record ClusterDirectory(Path root) {
     private static final List<String> PARTS = List.of("logs", "kafka", "store", "workers", "jars");
-    private static final String OWED_SAVEPOINT = "upgrade-needs-savepoint";
 
     Path log(String id) {
         return root.resolve("logs").resolve(id + ".log");
@@ -43,24 +42,6 @@ record ClusterDirectory(Path root) {
                 Files.writeString(file, id, CREATE, WRITE, SYNC);
             }
             return Files.readString(file);
-        } catch (IOException e) {
-            throw new ProblemException("cannot use " + file + ": " + e, e);
-        }
-    }
-
-    /** Whether a one-way upgrade was interrupted before its savepoint. The record names the new code by then, so cannot tell. */
-    boolean owesSavepoint() {
-        return Files.exists(root.resolve(OWED_SAVEPOINT));
-    }
-
-    void setOwesSavepoint(boolean owes) {
-        Path file = root.resolve(OWED_SAVEPOINT);
-        try {
-            if (owes) {
-                Files.writeString(file, "", CREATE, WRITE, SYNC);
-            } else {
-                Files.deleteIfExists(file);
-            }
         } catch (IOException e) {
             throw new ProblemException("cannot use " + file + ": " + e, e);
         }

@@ -96,7 +96,7 @@ public final class LocalCluster {
                 // It only checks their settings.
                 createTopics.run();
             }
-            boolean isOneWay = directory.owesSavepoint() || isOneWay(blueprint.job(), loaded);
+            boolean isOneWay = isOneWay(blueprint.job(), loaded);
             new Upgrade(directory, loaded.choice(), this::job, progress)
                     .run(Optional.of(createTopics).filter(_ -> lacksTopics), isOneWay, isOneWay && mayTakeSavepoint);
             return record;

@@ -96,6 +96,13 @@ final class Starter {
         }
     }
 
+    /** Whether a process has exited as one does that cannot start, such as a worker whose code the job refuses. */
+    boolean hasAnyFailedToStart() {
+        return children.stream()
+                .map(Child::process)
+                .anyMatch(process -> !process.isAlive() && (process.exitValue() == 1 || process.exitValue() == 2));
+    }
+
     /** Stops what it started, and starts nothing more. A shutdown hook may call this. */
     synchronized void abandon() {
         if (!finished) {

@@ -93,21 +93,36 @@ final class Upgrade {
                 .ifPresent(this::drain);
     }
 
+    /** The savepoint comes first, since a job that is short of workers puts a new one to work at once. */
     private Member admitFirst(Optional<Runnable> createTopics, boolean savesFirst) {
-        boolean owedBefore = directory.owesSavepoint();
-        directory.setOwesSavepoint(savesFirst);
+        Optional<String> savepoint = Optional.empty();
         try {
+            savepoint = savesFirst ? Optional.of(takeSavepoint()) : Optional.empty();
             Member first = createTopics.map(this::startBeforeTopics).orElseGet(this::startWorker);
-            if (savesFirst) {
-                takeSavepoint();
-                directory.setOwesSavepoint(false);
-            }
+            savepoint.ifPresent(id -> progress.accept(
+                    "The old code cannot read what the new writes. Took savepoint " + id + " to go back to."));
             return first;
         } catch (ProblemException e) {
+            // A worker that failed in any other way may have written what the old code cannot read.
+            boolean isDiscarded = starter.hasAnyFailedToStart()
+                    && savepoint.filter(this::discard).isPresent();
             starter.abandon();
             directory.write(before);
-            directory.setOwesSavepoint(owedBefore);
-            throw new ProblemException("nothing was changed: " + e.getMessage(), e);
+            String kept = savepoint
+                    .filter(_ -> !isDiscarded)
+                    .map(id -> ". Savepoint " + id + " is from before this attempt")
+                    .orElse("");
+            throw new ProblemException("nothing was changed: " + e.getMessage() + kept, e);
+        }
+    }
+
+    /** Returns whether it could. */
+    private boolean discard(String savepoint) {
+        try {
+            new RemoteSavepoints(job.get()).delete(savepoint, false);
+            return true;
+        } catch (ProblemException _) {
+            return false;
         }
     }
 
@@ -123,9 +138,10 @@ final class Upgrade {
         return awaitJoining(worker);
     }
 
-    /** It takes as long as the state needs. The new worker is still a spare, so the old code can read all of it. */
-    private void takeSavepoint() {
+    /** It takes as long as the state needs. */
+    private String takeSavepoint() {
         try {
+            requireAnOldWorker(() -> {});
             RemoteSavepoints savepoints = new RemoteSavepoints(job.get());
             String id = savepoints.list().stream()
                     // A job takes one at a time, and an upgrade that was interrupted may have begun it.
@@ -133,18 +149,28 @@ final class Upgrade {
                     .findFirst()
                     .orElseGet(() -> savepoints.take(Optional.of(LABEL), false))
                     .id();
-            progress.accept("The old code cannot read what the new writes. Taking savepoint " + id + " to go back to.");
             Supplier<SavepointInfo> latest = () -> Poll.whileUnavailable(PATIENCE, () -> savepoints.find(id));
             while (!Poll.until(WARM_UP_PATIENCE, () -> !latest.get().isUnderWay())) {
+                // The new code must not be the one to complete it.
+                requireAnOldWorker(() -> discard(id));
+                progress.accept("Still taking savepoint " + id + ".");
                 latest.get().problem().ifPresent(problem -> progress.accept("  ! " + problem));
             }
             SavepointInfo info = latest.get();
             if (!info.isComplete()) {
                 throw new ProblemException(info.problem().orElse(info.status()));
             }
+            return id;
         } catch (ProblemException e) {
             throw new ProblemException(
                     "no savepoint could be taken: " + e.getMessage() + ". To do without, give --no-savepoint", e);
+        }
+    }
+
+    private void requireAnOldWorker(Runnable beforeFailing) {
+        if (before.alive(Member.WORKER).isEmpty()) {
+            beforeFailing.run();
+            throw new ProblemException("no worker is running. Start the old code again with 'tidewater up'");
         }
     }
 
