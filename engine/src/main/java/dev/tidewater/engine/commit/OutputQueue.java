@@ -3,6 +3,7 @@ package dev.tidewater.engine.commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.LateCopy;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -322,9 +323,26 @@ final class OutputQueue {
                     lateBatches.onOwnUnanswered();
                 }
                 doubt = Optional.empty();
-                backoff.retry(failed.detail(), () -> send(request));
+                backoff.retry(failed.detail(), () -> sendAgain(request));
             }
         }
+    }
+
+    /** A partition that has deleted what an unanswered request wrote may have forgotten the producer too, however young the evidence. */
+    private void sendAgain(Request request) {
+        Evidence lacking = request.evidence();
+        if (unansweredThrough <= backlog.nextSequence() || lifetime.isOver(lacking)) {
+            send(request);
+            return;
+        }
+        ports.log().estimateExtent(partitionOfFloor(), result -> {
+            switch (result) {
+                case Result.Ok<Log.Extent>(Log.Extent extent) when extent.start() <= floor.offset() -> send(request);
+                case Result.Ok<Log.Extent> _ -> search();
+                case Result.Failed<Log.Extent> failed when failed.fault() != Result.Fault.UNAVAILABLE -> search();
+                case Result.Failed<Log.Extent> failed -> backoff.retry(failed.detail(), () -> sendAgain(request));
+            }
+        });
     }
 
     /** A broker holds to producer state that a search does not believe, and then only another id gets past it. */
