@@ -117,7 +117,8 @@ final class Reports {
                 committer.unjournaledReceipts(),
                 unreachedInputs.partitions(),
                 committer.repeats(),
-                released.isEmpty() && stored.isEmpty() ? List.of() : committer.lateCopies());
+                released.isEmpty() && stored.isEmpty() ? List.of() : committer.lateCopies(),
+                ranges.stream().flatMap(HeldRange::unreadTimes).toList());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
