@@ -13,7 +13,7 @@ On real processes, the input was made compacted while the worker was down for ha
 A read now lists the offsets at which the log has nothing at all (`Records.flaws`). Aborted records and markers are not among them, so only compaction makes such a gap.
 A range is blocked there, and `status` names the offsets. The topic's settings are not asked, since it may have been compacted for a minute and then set back.
 
-Tables, and stages that say `acceptingCompaction()`, read on. So does any job below the *backlog end*, where the partition ended when the job was created. That is kept in `InputState`, so every owner agrees.
+Stages that say `acceptingCompaction()` read on, and so did all tables until [TK1](bug-TK1-compacted-table.md). So does any job below the *backlog end*, where the partition ended when the job was created. That is kept in `InputState`, so every owner agrees.
 A stage that resumes from a savepoint has no backlog end, and a reset after a lost tail or to a new topic removes it.
 
 **Cost.** `InputState` gained a field, which older builds skip, and `Stage` a component. A hand-written stage that reads a compacted topic on purpose must now say so.

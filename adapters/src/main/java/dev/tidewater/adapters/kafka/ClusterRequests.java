@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -71,11 +72,20 @@ final class ClusterRequests {
     }
 
     void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
+        describeSetting(topic, TopicConfig.MAX_MESSAGE_BYTES_CONFIG, ClusterRequests::limitIn, then);
+    }
+
+    void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
+        describeSetting(topic, TopicConfig.DELETE_RETENTION_MS_CONFIG, ClusterRequests::retentionIn, then);
+    }
+
+    private <T> void describeSetting(
+            String topic, String name, Function<DescribeConfigsResult, Result<T>> reader, Consumer<Result<T>> then) {
         DescribeConfigsRequestData data = new DescribeConfigsRequestData()
                 .setResources(List.of(new DescribeConfigsResource()
                         .setResourceType(ConfigResource.Type.TOPIC.id())
                         .setResourceName(topic)
-                        .setConfigurationKeys(List.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))));
+                        .setConfigurationKeys(List.of(name))));
         connections.send(
                 brokers.any(),
                 Lane.QUERY,
@@ -83,7 +93,18 @@ final class ClusterRequests {
                 Connections.TIMEOUT_MILLIS,
                 DescribeConfigsResponse.class,
                 result -> then.accept(Answers.derive(
-                        result, response -> limitIn(response.data().results().getFirst()))));
+                        result,
+                        response -> reader.apply(response.data().results().getFirst()))));
+    }
+
+    private static Result<Long> retentionIn(DescribeConfigsResult found) {
+        Errors error = Errors.forCode(found.errorCode());
+        if (error != Errors.NONE) {
+            return Answers.failure("describe the settings of " + found.resourceName(), error);
+        }
+        return found.configs().isEmpty()
+                ? Answers.refused(found.resourceName() + " does not tell it")
+                : Result.ok(Long.parseLong(found.configs().getFirst().value()));
     }
 
     private static Result<Integer> limitIn(DescribeConfigsResult found) {

@@ -36,7 +36,7 @@ final class CompactedOffsets {
         return removed == 0
                 ? Optional.empty()
                 : Optional.of(
-                        "%s: compaction has removed %d unread offsets, from %d on, which are never processed. That does no harm to a table"
+                        "%s: compaction has removed %d unread offsets, from %d on, which are never processed. A table then lacks those versions, and may have missed deletions"
                                 .formatted(partition, removed, first));
     }
 

@@ -215,6 +215,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
+        io.submit(() -> cluster.findTombstoneRetention(topic, io.onLoop(then)));
+    }
+
+    @Override
     public void findStampLimit(String topic, Consumer<Result<Long>> then) {
         io.submit(() -> guards.findLimit(topic, io.onLoop(then)));
     }

@@ -77,7 +77,9 @@ public final class KeyedFlow<K, V> {
         KeyedFlow<K, Optional<T>> changes = table.allChanges();
         KeyedFlow<K, Either<V, Optional<T>>> both = connect(changes);
         ToLongFunction<T> timeField = both.inTimeOrder ? table.timeField() : null;
-        if (!both.inTimeOrder) {
+        if (both.inTimeOrder) {
+            table.needEveryChange();
+        } else {
             route.feeds()
                     .forEach(stream ->
                             changes.route.feeds().forEach(rows -> stream.stage().startAfter(rows.stage())));

@@ -33,9 +33,13 @@ public final class Pipeline {
         return start(stage, stage.input());
     }
 
-    /** A topic as each key's latest value. A tombstone deletes its key. A late change goes to the late topic, and still counts. */
+    /**
+     * A topic as each key's latest value. A tombstone deletes its key. A late change goes to the late topic, and still counts.
+     * It reads on where compaction has removed unread versions of rows, unless a join as of event time or {@link Table#changes} needs them.
+     */
     public <K, V> Table<K, V> table(Stage.Builder<K, V> source) {
-        StagePlan<K, V> stage = addStage(source.takingTombstones().acceptingCompaction(), List.of());
+        StagePlan<K, V> stage = addStage(source.takingTombstones(), List.of());
+        stage.acceptCompactionIfHarmless();
         Branches<K, V> all = new Branches<>();
         stage.input().add(all);
         source.onLate(all::accept);
@@ -43,7 +47,8 @@ public final class Pipeline {
         return new Table<>(
                 start(stage, stage.input()).map(Optional::ofNullable).byKey(codec),
                 start(stage, all).map(Optional::ofNullable).byKey(codec),
-                timeFieldOf(stage));
+                timeFieldOf(stage),
+                stage::needEveryRecord);
     }
 
     /**

@@ -27,6 +27,8 @@ final class StagePlan<K, V> {
     private final Branches<K, V> input = new Branches<>();
     private final List<Placed<K>> operators = new ArrayList<>();
     private final Set<String> operatorsStates = new HashSet<>();
+    private boolean isTable;
+    private boolean needsEveryRecord;
 
     StagePlan(Stage.Builder<K, V> builder, List<StagePlan<?, ?>> senders) {
         this.builder = builder;
@@ -44,6 +46,15 @@ final class StagePlan<K, V> {
     /** What the builder has been told so far. */
     Stage<?, ?> settings() {
         return builder.process(input::accept).stages().get(0);
+    }
+
+    /** Only once the job is whole is it known whether anything needs more than each key's latest record. */
+    void acceptCompactionIfHarmless() {
+        isTable = true;
+    }
+
+    void needEveryRecord() {
+        needsEveryRecord = true;
     }
 
     /** How many internal topics lie on the longest way here. */
@@ -77,6 +88,9 @@ final class StagePlan<K, V> {
     }
 
     Stage<?, ?> build() {
+        if (isTable && !needsEveryRecord) {
+            builder.acceptingCompaction();
+        }
         operators.forEach(placed -> declareStatesOf(placed.operator()));
         operators.forEach(placed -> placed.operator().standBeside(Set.copyOf(operatorsStates)));
         Optional<Placed<K>> timed = first(Operator.Needs.EVENT_TIME);

@@ -9,18 +9,26 @@ public final class Table<K, V> {
     private final KeyedFlow<K, Optional<V>> changes;
     private final KeyedFlow<K, Optional<V>> allChanges;
     private final @Nullable ToLongFunction<V> timeField;
+    private final Runnable onEveryChangeNeeded;
 
     Table(KeyedFlow<K, Optional<V>> changes) {
-        this(changes, changes, null);
+        this(changes, changes, null, () -> {});
     }
 
     Table(
             KeyedFlow<K, Optional<V>> changes,
             KeyedFlow<K, Optional<V>> allChanges,
-            @Nullable ToLongFunction<V> timeField) {
+            @Nullable ToLongFunction<V> timeField,
+            Runnable onEveryChangeNeeded) {
         this.changes = changes;
         this.allChanges = allChanges;
         this.timeField = timeField;
+        this.onEveryChangeNeeded = onEveryChangeNeeded;
+    }
+
+    /** Says that a row's latest value is not enough, so its topic's compaction is a loss. */
+    void needEveryChange() {
+        onEveryChangeNeeded.run();
     }
 
     /** With the late ones, each just after the watermark that it met. Without them a row would stay wrong for good. */
@@ -36,6 +44,7 @@ public final class Table<K, V> {
 
     /** The updates one by one, without those that went to the late topic. A deletion is empty. */
     public KeyedFlow<K, Optional<V>> changes() {
+        needEveryChange();
         return changes;
     }
 }

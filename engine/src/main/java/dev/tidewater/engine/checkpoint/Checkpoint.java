@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * @param notes of the undeclared states that its keys may have, oldest first
  * @param wayBack present while it has runs that no leader has seen in the store
  * @param requestMillis for how long after a fence of its owner a request to a service for its keys may still be open
+ * @param unreadSinceMillis for a table, a time before which no record from the offset on was appended; or 0
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -45,7 +46,8 @@ public record Checkpoint(
         @Field(31) List<FutureRecord> futureRecords,
         @Field(60) List<StateNote> notes,
         @Field(100) Optional<WayBack> wayBack,
-        @Field(value = 114, optional = true) long requestMillis) {
+        @Field(value = 114, optional = true) long requestMillis,
+        @Field(value = 161, optional = true) long unreadSinceMillis) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -71,6 +73,7 @@ public record Checkpoint(
                 List.of(),
                 List.of(),
                 Optional.empty(),
+                0,
                 0);
     }
 
@@ -121,6 +124,10 @@ public record Checkpoint(
                 .withRequestMillis(predecessors.stream()
                         .mapToLong(Checkpoint::requestMillis)
                         .max()
+                        .orElseThrow())
+                .withUnreadSince(predecessors.stream()
+                        .mapToLong(Checkpoint::unreadSinceMillis)
+                        .min()
                         .orElseThrow());
     }
 
@@ -165,7 +172,8 @@ public record Checkpoint(
                 notBefore(newOffset, futureRecords.stream()),
                 notes,
                 wayBack,
-                requestMillis);
+                requestMillis,
+                unreadSinceMillis);
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
@@ -183,7 +191,8 @@ public record Checkpoint(
                 futureRecords,
                 notes,
                 wayBack,
-                requestMillis);
+                requestMillis,
+                unreadSinceMillis);
     }
 
     /** Besides those that it has. Any that its offset has passed are left out. */
@@ -202,7 +211,8 @@ public record Checkpoint(
                 all,
                 notes,
                 wayBack,
-                requestMillis);
+                requestMillis,
+                unreadSinceMillis);
     }
 
     /** @param nonces of skips of timers that have been used */
@@ -227,7 +237,8 @@ public record Checkpoint(
                 futureRecords,
                 notes,
                 wayBack,
-                requestMillis);
+                requestMillis,
+                unreadSinceMillis);
     }
 
     /** With these notes too, unless it has their layouts. */
@@ -249,7 +260,8 @@ public record Checkpoint(
                 futureRecords,
                 others,
                 wayBack,
-                requestMillis);
+                requestMillis,
+                unreadSinceMillis);
     }
 
     public Checkpoint withRequestMillis(long millis) {
@@ -266,7 +278,28 @@ public record Checkpoint(
                 futureRecords,
                 notes,
                 wayBack,
-                millis);
+                millis,
+                unreadSinceMillis);
+    }
+
+    public Checkpoint withUnreadSince(long millis) {
+        return millis == unreadSinceMillis
+                ? this
+                : new Checkpoint(
+                        epoch,
+                        range,
+                        offset,
+                        watermark,
+                        leads,
+                        layers,
+                        spans,
+                        readEnds,
+                        skippedTimers,
+                        futureRecords,
+                        notes,
+                        wayBack,
+                        requestMillis,
+                        millis);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -304,7 +337,8 @@ public record Checkpoint(
                 futureRecords,
                 notes,
                 newWayBack,
-                requestMillis);
+                requestMillis,
+                unreadSinceMillis);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -342,7 +376,8 @@ public record Checkpoint(
                 .afterSkipping(skippedTimers)
                 .stoppingBefore(futureRecords.stream())
                 .noting(notes)
-                .withRequestMillis(requestMillis);
+                .withRequestMillis(requestMillis)
+                .withUnreadSince(unreadSinceMillis);
     }
 
     /** The next input offset for one key. */

@@ -73,6 +73,7 @@ public final class InputQueue {
     private final Deque<Share> shares = new ArrayDeque<>();
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
+    private @Nullable AppendTimes appendTimes;
     private long readOffset;
     private ReadEnds readEnds = ReadEnds.NONE;
 
@@ -131,6 +132,7 @@ public final class InputQueue {
         watermarkRule.ifPresent(it -> it.onStart(checkpoint));
         readOffset = checkpoint.offset();
         readEnds = new ReadEnds(checkpoint.readEnds());
+        appendTimes = new AppendTimes(checkpoint);
         checkedVisit = 0;
         readWatermark = checkpoint.watermark();
         nextRecordBytes = 0;
@@ -188,6 +190,15 @@ public final class InputQueue {
     /** What has been seen of its partition, for a checkpoint at that position. */
     public List<ReadEnd> readEnds() {
         return readEnds.ends();
+    }
+
+    /** For a checkpoint at a position; see {@link Checkpoint#unreadSinceMillis}. */
+    public long unreadSinceMillis(long position) {
+        return appendTimes == null ? 0 : appendTimes.passTo(position);
+    }
+
+    Optional<AppendTimes> appendTimes() {
+        return Optional.ofNullable(appendTimes);
     }
 
     /** The record that it has stopped before, if later owners must do so too. */

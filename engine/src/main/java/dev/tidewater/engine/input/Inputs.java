@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -71,6 +72,8 @@ public final class Inputs {
     private final List<PartitionCheck> partitionChecks = new ArrayList<>();
     private final IdlePartitions idlePartitions;
     private final InputBudget budget;
+    private final TombstoneGuard tombstones;
+    private IntPredicate needsTombstones = _ -> false;
     private Layout layout;
     private long loanTickets;
     private long serial;
@@ -109,10 +112,16 @@ public final class Inputs {
         this.retryNanos = settings.heartbeatInterval().toNanos();
         this.stakes = stakes;
         this.acceptsCompaction = acceptsCompaction;
+        this.tombstones = new TombstoneGuard(ports);
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastRoundNanos = ports.loop().nanos();
         this.lastWatchNanos = lastRoundNanos;
+    }
+
+    /** Says which stages are tables: they accept compaction, but not the loss of a tombstone. */
+    public void guardTombstonesOf(IntPredicate stages) {
+        needsTombstones = stages;
     }
 
     /** Takes in a later layout. The ranges that were reading a topic which it replaces have all been succeeded. */
@@ -330,7 +339,7 @@ public final class Inputs {
         long askedMillis = earliestMillis.getAsLong();
         Partition source = layout.source(partition);
         PartitionCheck check = partitionCheck(partition);
-        ports.log().readOn(source, from.offset(), from.epoch(), maxBytes, result -> {
+        readOn(partition, source, from, maxBytes, result -> {
             Runnable use = () -> {
                 inFlight.remove(from);
                 roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
@@ -357,6 +366,23 @@ public final class Inputs {
         });
     }
 
+    private void readOn(int partition, Partition source, From from, int maxBytes, Consumer<Result<Records>> then) {
+        ports.log().readOn(source, from.offset(), from.epoch(), maxBytes, result -> {
+            if (needsTombstones.test(layout.stageOf(partition))) {
+                tombstones.prepareFor(source, backlogEndOf(partition), result, () -> then.accept(result));
+            } else {
+                then.accept(result);
+            }
+        });
+    }
+
+    private long backlogEndOf(int partition) {
+        return layout.inputs()
+                .get(layout.stageOf(partition))
+                .state()
+                .backlogEndOf(layout.locate(partition).index());
+    }
+
     /** Others' topics have gaps of their own, where transactions end or compaction is wanted. */
     private Result<Records> withoutLosses(int partition, long offset, Result<Records> read) {
         Partition source = layout.source(partition);
@@ -364,9 +390,11 @@ public final class Inputs {
             return Gaps.stopAtFirst(source, offset, Gaps.stopAtForeign(source, offset, layout.producerTag(), read));
         }
         int stage = layout.stageOf(partition);
-        long countsFrom = acceptsCompaction.test(stage)
-                ? Long.MAX_VALUE
-                : layout.inputs().get(stage).state().backlogEndOf(source.index());
+        if (needsTombstones.test(stage)) {
+            List<InputQueue> open = queues.getOrDefault(partition, List.of());
+            return tombstones.stopAtOldGap(source, offset, backlogEndOf(partition), open, read);
+        }
+        long countsFrom = acceptsCompaction.test(stage) ? Long.MAX_VALUE : backlogEndOf(partition);
         return Gaps.stopAtRemoved(source, offset, countsFrom, read);
     }
 
@@ -378,6 +406,9 @@ public final class Inputs {
             case Result.Ok<Records>(Records records) -> {
                 InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
                 for (InputQueue queue : open) {
+                    if (needsTombstones.test(layout.stageOf(partition))) {
+                        queue.appendTimes().ifPresent(times -> times.onRead(records.endOffset(), askedMillis));
+                    }
                     queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));
                     boolean paidFor = loan == null ? budget.hasRoomIn(queue) : loan.isFor(queue);
                     if (paidFor && queue.queuedBytes() < 2L * queueBytes) {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.port;
 
 import dev.tidewater.engine.port.Records.Flaw;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -44,6 +45,16 @@ public final class Gaps {
                         ("compaction has removed offsets %d to %d of %s before they were read; set cleanup.policy=delete on"
                                         + " that topic, or have the stage say acceptingCompaction() if each key's latest record is enough")
                                 .formatted(flaw.from(), flaw.until() - 1, partition)));
+    }
+
+    /** The same at the first flaw for which there is a failure. */
+    public static Result<Records> stopAtObjection(
+            long offset, Result<Records> read, Function<Flaw, Optional<Result<Records>>> objection) {
+        return stopAt(
+                flaw -> objection.apply(flaw).isPresent(),
+                offset,
+                read,
+                flaw -> objection.apply(flaw).orElseThrow());
     }
 
     /** The same at a record between stages that the job cannot have written. */

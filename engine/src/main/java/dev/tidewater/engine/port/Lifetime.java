@@ -232,6 +232,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
+            outer.log().findTombstoneRetention(topic, whileAlive(then));
+        }
+
+        @Override
         public void findStampLimit(String topic, Consumer<Result<Long>> then) {
             outer.log().findStampLimit(topic, whileAlive(then));
         }

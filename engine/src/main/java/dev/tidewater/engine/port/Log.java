@@ -173,6 +173,11 @@ public interface Log {
         then.accept(Result.ok(Optional.empty()));
     }
 
+    /** For how long compaction leaves a topic's tombstones. A log that is never compacted keeps them for ever. */
+    default void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(Long.MAX_VALUE));
+    }
+
     /** How old a stamp may be for a topic to take its batch. A log that holds no batch back may answer 0. */
     default void findStampLimit(String topic, Consumer<Result<Long>> then) {
         then.accept(Result.ok(0L));

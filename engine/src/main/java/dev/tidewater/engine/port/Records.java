@@ -60,6 +60,10 @@ public record Records(
             this(kind, from, until, ProducerTags.NONE);
         }
 
+        public boolean isRemovalPast(long offset) {
+            return kind == Kind.REMOVED && until > offset;
+        }
+
         public enum Kind {
             /** The log has nothing there, not even an aborted record or a transaction's marker. Only compaction does that. */
             REMOVED,

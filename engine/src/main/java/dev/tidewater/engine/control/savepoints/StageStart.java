@@ -227,7 +227,7 @@ final class StageStart {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
                     Checkpoint resumed = lossIn(partition).isEmpty()
-                            ? placed
+                            ? placed.withUnreadSince(part.unreadSinceMillis())
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
                     return resumed.withReadEnds(readEndsOf(partition)).stoppingBefore(futureRecordsOf(partition));
                 })

@@ -169,11 +169,14 @@ public final class Processor {
         List<ReadEnd> readEnds = input.readEnds();
         boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
         Optional<FutureRecord> future = unsealedFutureRecord();
+        // Only restatements carry it. An earlier time is still true of a later offset.
+        long unreadSinceMillis = input.unreadSinceMillis(offset);
         if (offset == sealed.offset()
                 && watermark == sealed.watermark()
                 && changes.isEmpty()
                 && !firstSight
                 && future.isEmpty()) {
+            sealed = sealed.withUnreadSince(unreadSinceMillis);
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
@@ -184,7 +187,8 @@ public final class Processor {
                 .withReadEnds(readEnds.stream())
                 .afterSkipping(skipped)
                 .stoppingBefore(future.stream())
-                .noting(notes);
+                .noting(notes)
+                .withUnreadSince(unreadSinceMillis);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);

@@ -36,6 +36,7 @@ public final class SimKafka {
     /** The most that is safe. A real topic gets half as much. */
     private long mostStampAgeMillis = SimPartition.PRODUCER_EXPIRY_MILLIS / 2 - BrokerClock.TOLERANCE_MILLIS;
 
+    private long tombstoneRetentionMillis = 86_400_000;
     private long lastProducerId;
     private long lastTopicId;
 
@@ -98,6 +99,15 @@ public final class SimKafka {
 
     public boolean wasEverDeleted(String topic) {
         return everDeleted.contains(topic);
+    }
+
+    /** Every topic's {@code delete.retention.ms}. */
+    public void setTombstoneRetentionMillis(long millis) {
+        tombstoneRetentionMillis = millis;
+    }
+
+    long tombstoneRetentionMillis() {
+        return tombstoneRetentionMillis;
     }
 
     public TopicId idOf(String topic) {

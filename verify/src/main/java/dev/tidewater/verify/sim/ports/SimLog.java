@@ -225,6 +225,11 @@ public final class SimLog implements Log {
 
     /** Like {@link #guardOutput}, it takes no time. */
     @Override
+    public void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
+        call(then, answer -> answer.accept(Result.ok(kafka.tombstoneRetentionMillis())));
+    }
+
+    @Override
     public void findStampLimit(String topic, Consumer<Result<Long>> then) {
         List<SimPartition> partitions = kafka.partitions(topic);
         then.accept(

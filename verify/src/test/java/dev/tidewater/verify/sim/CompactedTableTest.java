@@ -1,0 +1,181 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** A table's topic is compacted while its worker is down. Each reading gives its meter's tariff, or 0 if there is none. */
+class CompactedTableTest {
+    private static final String TARIFFS = "tariffs";
+
+    @Test
+    void onlyATableOfWhichNothingNeedsEveryVersionAcceptsCompaction() {
+        assertThat(acceptsCompaction(topic(TARIFFS), CompactedTableTest::join)).isTrue();
+        assertThat(acceptsCompaction(topic(TARIFFS), CompactedTableTest::joinAsOf))
+                .isFalse();
+        assertThat(acceptsCompaction(topic(TARIFFS), (readings, table) -> join(readings.inTimeOrder(), table)))
+                .isFalse();
+        assertThat(acceptsCompaction(topic(TARIFFS), (readings, table) -> {
+                    join(readings, table);
+                    table.changes().process("audit", (_, _, _, _) -> {});
+                }))
+                .isFalse();
+        assertThat(acceptsCompaction(topic(TARIFFS).acceptingCompaction(), CompactedTableTest::joinAsOf))
+                .isTrue();
+    }
+
+    @Nested
+    class AJoinAsOfEventTime extends Tariffs {
+        AJoinAsOfEventTime() {
+            super(CompactedTableTest::joinAsOf);
+        }
+
+        @Test
+        void blocksWhereAVersionOfARowIsGone() {
+            whileTheWorkerIsDown(0, () -> {
+                setTariff("20");
+                read();
+                setTariff("30");
+                read();
+            });
+            tick();
+
+            assertThat(counts()).containsExactly(10L);
+            assertThat(problems()).anyMatch(problem -> problem.contains("compaction has removed offsets"));
+        }
+    }
+
+    @Nested
+    class APlainJoin extends Tariffs {
+        APlainJoin() {
+            super(CompactedTableTest::join);
+        }
+
+        @Test
+        void goesOnAfterAShortOutageHoweverLongItsTableHadBeenQuiet() {
+            pass(600);
+            whileTheWorkerIsDown(60, () -> {
+                setTariff("20");
+                setTariff("30");
+            });
+            read();
+
+            assertThat(counts()).containsExactly(10L, 30L);
+            assertThat(problems()).isEmpty();
+        }
+
+        /** A reader cannot tell whether the offset that is gone held a tombstone. */
+        @Test
+        void blocksAtAGapThatIsOlderThanTombstonesAreKeptUntilTheyAreKeptLonger() {
+            whileTheWorkerIsDown(400, () -> {
+                setTariff("20");
+                setTariff("30");
+            });
+            restart(cluster.machines());
+            pass(30);
+            assertThat(problems()).anyMatch(problem -> problem.contains("may have missed a deletion"));
+
+            cluster.kafka().setTombstoneRetentionMillis(86_400_000);
+            pass(10);
+            read();
+
+            assertThat(counts()).containsExactly(10L, 30L);
+            assertThat(problems()).isEmpty();
+        }
+    }
+
+    abstract static class Tariffs extends StagedCounts {
+        Tariffs(BiConsumer<KeyedFlow<String, String>, Table<String, String>> use) {
+            super(job(topic(TARIFFS), use));
+        }
+
+        @BeforeEach
+        void priceOneReading() {
+            cluster.kafka().setTombstoneRetentionMillis(300_000);
+            startOneWorker();
+            setTariff("10");
+            read();
+            tick();
+            assertThat(counts()).containsExactly(10L);
+        }
+
+        void whileTheWorkerIsDown(int seconds, Runnable changes) {
+            cluster.workers().forEach(Machine::kill);
+            changes.run();
+            cluster.kafka().partitions(TARIFFS).forEach(SimPartition::compactByKey);
+            pass(seconds);
+            cluster.workers().forEach(cluster::boot);
+            pass(30);
+        }
+
+        void setTariff(String cents) {
+            produce(TARIFFS, "meter", cents);
+        }
+
+        void read() {
+            produce(INPUT, "meter", "reading");
+        }
+
+        /** Lets the quiet partitions go idle. */
+        void tick() {
+            pass(30);
+        }
+
+        private void produce(String topic, String key, String value) {
+            var partitions = cluster.kafka().partitions(topic);
+            Entry record = new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(value), List.of());
+            partitions
+                    .get(scenario.partitionOf(key, partitions.size()))
+                    .produce(List.of(record), world.timeline().wallMillis(), 0);
+            pass(2);
+        }
+    }
+
+    private static void join(KeyedFlow<String, String> readings, Table<String, String> tariffs) {
+        readings.join("price", tariffs, (_, tariff) -> price(tariff)).to(StagedCounts.COUNTS);
+    }
+
+    private static void joinAsOf(KeyedFlow<String, String> readings, Table<String, String> tariffs) {
+        readings.joinAsOf("price", tariffs, (_, tariff) -> price(tariff)).to(StagedCounts.COUNTS);
+    }
+
+    private static Long price(Optional<String> tariff) {
+        return tariff.map(Long::parseLong).orElse(0L);
+    }
+
+    private static boolean acceptsCompaction(
+            Stage.Builder<String, String> source, BiConsumer<KeyedFlow<String, String>, Table<String, String>> use) {
+        return job(source, use).stages().stream()
+                .anyMatch(stage -> stage.input().equals(TARIFFS) && stage.acceptsCompaction());
+    }
+
+    private static Job job(
+            Stage.Builder<String, String> source, BiConsumer<KeyedFlow<String, String>, Table<String, String>> use) {
+        Pipeline pipeline = new Pipeline();
+        use.accept(pipeline.from(topic(StagedCounts.INPUT)).byKey(), pipeline.table(source));
+        return pipeline.job();
+    }
+
+    private static Stage.Builder<String, String> topic(String name) {
+        return Job.reading(name, Codecs.STRING, Codecs.STRING)
+                .eventTime(EventTime.<String>ofRecords(Duration.ofSeconds(1))
+                        .idleAfter(Duration.ofSeconds(10))
+                        .lateTo("late"));
+    }
+}
