@@ -83,7 +83,7 @@ record Route<K, V>(
         return stage;
     }
 
-    /** Sources send late events elsewhere. Only a function that sets a timer in the past can still make one. */
+    /** Sources send late events elsewhere. Only a timer that is set in the past, or a remedy that repeats results, can still make one. */
     private static <K, V> Sink<K, V> onTime(Name name, Sink<K, V> operator) {
         return (key, value, context) -> {
             long millis = context.timestampMillis();
@@ -92,7 +92,8 @@ record Route<K, V>(
             }
             if (millis <= context.timers().watermarkMillis()) {
                 throw new BadRecordException("a record for the time " + millis + " is late at operator " + name
-                        + "; an earlier function must have emitted it from a timer that was set in the past");
+                        + "; either an operator's remedy has repeated it, and skip-record with --all-late passes all such records,"
+                        + " or an earlier function has emitted it from a timer that was set in the past");
             }
             operator.accept(key, value, context);
         };

@@ -16,6 +16,7 @@ import java.util.List;
  * @param backlogEnds where the partitions that had records ended when the job began to read this topic. What compaction has
  *     removed before there was never the job's to count
  * @param awaits the stages, senders first, that must catch up before this one may process anything. There are none once they have
+ * @param lateEnds for a topic between stages, the offsets before which an operator has said to drop the bad records that are late
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -23,9 +24,10 @@ public record InputState(
         @Field(3) List<Integer> truncated,
         @Field(4) List<Reset> resets,
         @Field(5) List<Position> backlogEnds,
-        @Field(47) List<Integer> awaits) {
+        @Field(47) List<Integer> awaits,
+        @Field(162) List<Position> lateEnds) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
-        this(topicId, unread, truncated, resets, List.of(), List.of());
+        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of());
     }
 
     /** An offset in one partition. */
@@ -70,15 +72,23 @@ public record InputState(
     }
 
     public InputState withUnread(List<Position> positions) {
-        return new InputState(topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits);
+        return new InputState(topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds);
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
-        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits);
+        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds);
     }
 
     public InputState withAwaits(List<Integer> stages) {
-        return new InputState(topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages));
+        return new InputState(topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds);
+    }
+
+    public InputState withLateEnds(List<Position> positions) {
+        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions));
+    }
+
+    public boolean dropsLateAt(int partition, long offset) {
+        return lateEnds.stream().anyMatch(end -> end.partition() == partition && offset < end.offset());
     }
 
     public long backlogEndOf(int partition) {

@@ -16,12 +16,19 @@ public sealed interface Remedy {
      *
      * @param deadLetter whether it goes to the stage's dead-letter topic, rather than being dropped
      * @param force whether to accept it although no worker says that it is blocked or stuck there
+     * @param allLate whether its stage also drops every bad record that is late, of those that its topic holds by now
      */
     @Case(1)
     record SkipRecord(
             @Field(1) CallSite site,
             @Field(2) boolean deadLetter,
-            @Field(3) boolean force) implements Remedy {}
+            @Field(3) boolean force,
+            @Field(value = 163, optional = true) boolean allLate)
+            implements Remedy {
+        public SkipRecord(CallSite site, boolean deadLetter, boolean force) {
+            this(site, deadLetter, force, false);
+        }
+    }
 
     /** Lets the code that {@linkplain HungCall hung} on a record or timer be run on it again. */
     @Case(21)

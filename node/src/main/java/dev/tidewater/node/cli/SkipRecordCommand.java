@@ -31,6 +31,15 @@ final class SkipRecordCommand implements Callable<Integer> {
     @Option(names = "--force", description = "Even if no worker reports it, as when it kills each one that runs it.")
     private boolean force;
 
+    // Passes all of a stage's late records with one order. Off by default, since a late record that is no repeat is
+    // lost.
+    // Turn it on when a remedy has made an earlier stage repeat its results. No gain was measured. See
+    // journal/bug-TO2-repeats-behind-the-watermark.md.
+    @Option(
+            names = "--all-late",
+            description = "Also drops every late record that this stage refuses, of those in its topic by now.")
+    private boolean allLate;
+
     @ArgGroup(multiplicity = "1")
     private Target target;
 
@@ -47,6 +56,7 @@ final class SkipRecordCommand implements Callable<Integer> {
                 Optional.ofNullable(site.timer),
                 Optional.of(deadLetter),
                 Optional.of(force),
+                Optional.of(allLate),
                 confirmation.given());
         return confirmation.send(target, SkipRecord.PATH, request);
     }

@@ -18,6 +18,7 @@ public record SkipRecord(
         Optional<String> timer,
         Optional<Boolean> deadLetter,
         Optional<Boolean> force,
+        Optional<Boolean> allLate,
         Optional<Boolean> confirm)
         implements RemedyRequest {
     public static final String PATH = "/v1/skip-record";
@@ -25,7 +26,7 @@ public record SkipRecord(
     @Override
     public Remedy toRemedy() {
         CallSite site = siteOf(stage, new Partition(topic, partition), offset, timer);
-        return new Remedy.SkipRecord(site, deadLetter.orElse(false), force.orElse(false));
+        return new Remedy.SkipRecord(site, deadLetter.orElse(false), force.orElse(false), allLate.orElse(false));
     }
 
     static CallSite siteOf(String stage, Partition partition, Optional<Long> offset, Optional<String> timer) {

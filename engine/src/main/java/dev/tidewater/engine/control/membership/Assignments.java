@@ -81,6 +81,9 @@ public final class Assignments {
             case ControlEvent.InputChanged(int stage, InputState input)
             when !input.awaits()
                     .equals(state.layout().inputs().get(stage).state().awaits()) -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when !input.lateEnds()
+                    .equals(state.layout().inputs().get(stage).state().lateEnds()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
                         .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));

@@ -103,7 +103,8 @@ final class InputResets {
                                 .noneMatch(reset ->
                                         reset.partition() == end.partition() && reset.until() == Long.MAX_VALUE))
                         .toList(),
-                before.awaits());
+                before.awaits(),
+                List.of());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()

@@ -60,7 +60,8 @@ final class InputWatch {
                                     truncated,
                                     input.resets(),
                                     input.backlogEnds(),
-                                    input.awaits())));
+                                    input.awaits(),
+                                    input.lateEnds())));
         }
     }
 

@@ -103,7 +103,8 @@ public final class JournalReplacer {
                         + " go back to their last snapshots, so be sure that those processes have stopped." + places
                         + (fallbacks.size() > MAX_LISTED ? "\n  And " + (fallbacks.size() - MAX_LISTED) + " more." : "")
                         + "\nWhatever they had processed since is processed again. Its results are published twice, and a later stage"
-                        + " counts them twice. The other workers save all their state to the store and join again.",
+                        + " counts them twice. One that goes by event time blocks on those that are late by now, until"
+                        + " 'tidewater skip-record --all-late'. The other workers save all their state to the store and join again.",
                 () -> fallbacks.forEach(it -> context.decisions().decide(new ControlEvent.Closed(it))));
     }
 

@@ -113,9 +113,12 @@ public final class LostTails implements ReceiptWatch.Holder {
     Assessment assess() {
         List<String> losses = new ArrayList<>();
         tails().lostCommits()
-                .forEach(loss -> losses.add("Since " + describe(loss)
-                        + ", the events of those commits are processed again."
-                        + " Their results are published twice, and a later stage counts them twice."));
+                .forEach(
+                        loss -> losses.add(
+                                "Since " + describe(loss)
+                                        + ", the events of those commits are processed again."
+                                        + " Their results are published twice, and a later stage counts them twice."
+                                        + " One that goes by event time blocks on those that are late by now, until 'tidewater skip-record --all-late'."));
         describeOutputs().ifPresent(loss -> losses.add("The " + loss + ". They stay lost."));
         List<Term> inDoubt = closingTerms.awaitingOutputs();
         inDoubt.forEach(

@@ -1,14 +1,22 @@
 package dev.tidewater.engine.control.remedies;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Handles {@link Remedy.SkipRecord}. The skip stands, and so reaches every later owner together with its range, until a commit
@@ -29,10 +37,45 @@ final class RecordSkipper {
         this.stuck = stuck;
     }
 
-    Assessment assess(Remedy.SkipRecord skip) {
+    void assess(Remedy.SkipRecord skip, Consumer<Assessment> then) {
+        if (!skip.allLate() || refusal(skip).isPresent()) {
+            then.accept(assess(skip, consequence(skip), () -> {}));
+            return;
+        }
+        int stage =
+                context.state().layout().stageOf(sites.partitionOf(skip.site()).orElseThrow());
+        Layout.Input input = context.state().layout().inputs().get(stage);
+        String more = " So is every other record that " + input.topic() + " holds by now, if stage " + input.stage()
+                + " refuses it and it is behind the watermark. A record that a remedy has repeated was counted the first time;"
+                + " any other is lost.";
+        context.ports()
+                .log()
+                .estimateEnds(
+                        input.topic(),
+                        input.partitions(),
+                        result -> then.accept(
+                                switch (result) {
+                                    case Result.Ok<List<Position>>(List<Position> ends) ->
+                                        assess(skip, consequence(skip) + more, () -> dropLateBefore(stage, ends));
+                                    case Result.Failed<List<Position>> failed ->
+                                        new Assessment.Refused(
+                                                "cannot find where " + input.topic() + " ends: " + failed.detail());
+                                }));
+    }
+
+    private Assessment assess(Remedy.SkipRecord skip, String consequence, Runnable decide) {
         return refusal(skip)
                 .<Assessment>map(Assessment.Refused::new)
-                .orElseGet(() -> new Assessment.Possible(consequence(skip), () -> {}));
+                .orElseGet(() -> new Assessment.Possible(consequence, decide));
+    }
+
+    private void dropLateBefore(int stage, List<Position> ends) {
+        List<InputState.Position> positions = IntStream.range(0, ends.size())
+                .mapToObj(
+                        index -> new InputState.Position(index, ends.get(index).offset()))
+                .toList();
+        InputState input = context.state().layout().inputs().get(stage).state();
+        context.decisions().decide(new ControlEvent.InputChanged(stage, input.withLateEnds(positions)));
     }
 
     boolean isSpent(long nonce, Remedy.SkipRecord skip) {
@@ -50,6 +93,10 @@ final class RecordSkipper {
         }
         if (site.isView()) {
             return Optional.of(site + " holds up no record, so there is nothing to skip");
+        }
+        if (skip.allLate()
+                && (site.isTimer() || context.topics().useOf(site.partition().topic()) != TopicUse.BETWEEN_STAGES)) {
+            return Optional.of("--all-late is only for a record of a topic between stages");
         }
         if (skip.deadLetter() && deadLetterTopic(site).isEmpty()) {
             return Optional.of(

@@ -91,7 +91,7 @@ public final class Remedies {
     /** A handler may ask Kafka first, but must judge by the state as it is when it answers. */
     private void assess(Request.ApplyRemedy request, Consumer<Assessment> then) {
         switch (request.remedy()) {
-            case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
+            case Remedy.SkipRecord skip -> skipper.assess(skip, then);
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
             case Remedy.AcceptLoss _ -> then.accept(repeats.assess(lostTails.assess()));
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);

@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -353,6 +354,7 @@ public final class Processor {
             case Outcome.Done _ -> accept(key);
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
+            case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
             case Outcome.Rejected(String reason) ->
                 reject(records, index, input.headRaisesWatermark() ? reason + Rejects.RAISED_WATERMARK : reason);
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
@@ -361,6 +363,18 @@ public final class Processor {
             window.endTurn(key, false);
         }
         return done;
+    }
+
+    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one. */
+    private boolean isLateAndGivenUp(Records records, int index) {
+        Layout layout = workshop.inputs().layout();
+        int partition = sealed.range().partition();
+        return layout.inputs()
+                        .get(layout.stageOf(partition))
+                        .state()
+                        .dropsLateAt(layout.locate(partition).index(), records.offsets()[index])
+                && Envelope.holdsEvent(records, index)
+                && Envelope.timestampOf(records, index) <= input.watermark();
     }
 
     private boolean skipOrBlock(Records records, int index) {
