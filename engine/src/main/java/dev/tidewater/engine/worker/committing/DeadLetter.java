@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyBytes the original's length, as is {@code valueBytes}. Of an oversized record only the starts were read
  * @param ownHeaders those of the original, unless they could not be had
+ * @param timestampMillis the original's, or negative if it has none. The letter's own stamp is that of its commit
  */
 record DeadLetter(
         int partition,
@@ -24,24 +25,36 @@ record DeadLetter(
         String reason,
         int keyBytes,
         int valueBytes,
-        Optional<List<Header>> ownHeaders) {
+        Optional<List<Header>> ownHeaders,
+        long timestampMillis) {
     /** Each is made into objects, and any sender can choose how many there are. */
     static final int MOST_OWN_HEADERS = 10_000;
 
     private static final int MAX_REASON_CHARS = 1000;
 
     /** A record's own header must not pass for one of these, as it would if a dead letter is sent again. */
-    private static final Set<String> RESERVED_NAMES =
-            Set.of("reason", "partition", "offset", "truncated", "key-bytes", "value-bytes", "headers-dropped");
+    private static final Set<String> RESERVED_NAMES = Set.of(
+            "reason",
+            "partition",
+            "offset",
+            "record-timestamp",
+            "truncated",
+            "key-bytes",
+            "value-bytes",
+            "headers-dropped");
 
     private static final List<Header> DROPPED = List.of(new Header("headers-dropped", "true"));
 
     DeadLetter(int partition, long offset, byte @Nullable [] key, byte @Nullable [] value, String reason) {
-        this(partition, offset, key, value, reason, lengthOf(key), lengthOf(value), Optional.of(List.of()));
+        this(partition, offset, key, value, reason, lengthOf(key), lengthOf(value), Optional.of(List.of()), -1);
     }
 
     DeadLetter withOwnHeaders(Optional<List<Header>> headers) {
-        return new DeadLetter(partition, offset, key, value, reason, keyBytes, valueBytes, headers);
+        return new DeadLetter(partition, offset, key, value, reason, keyBytes, valueBytes, headers, timestampMillis);
+    }
+
+    DeadLetter withTimestamp(long millis) {
+        return new DeadLetter(partition, offset, key, value, reason, keyBytes, valueBytes, ownHeaders, millis);
     }
 
     /** Any sender can cause a dead letter, so one that is too large loses its own headers, or its end, rather than block the job. */
@@ -51,6 +64,9 @@ record DeadLetter(
                 new Header("reason", reason.substring(0, reasonChars)),
                 new Header("partition", Integer.toString(partition)),
                 new Header("offset", Long.toString(offset))));
+        if (timestampMillis >= 0) {
+            headers.add(new Header("record-timestamp", Long.toString(timestampMillis)));
+        }
         List<Header> own = ownHeaders
                 .map(all -> all.stream().map(DeadLetter::renamedIfReserved).toList())
                 .orElse(DROPPED);

@@ -63,12 +63,14 @@ public final class Rejects {
         byte[] value =
                 copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
         long offset = records.offsets()[index];
+        long millis = header > 0 ? Envelope.timestampOf(records, index) : records.timestamps()[index];
         Records.Oversized whole = records.oversizedAt(index);
         return add(
                 topic,
                 whole == null
                         ? new DeadLetter(partition.index(), offset, key, value, reason)
                                 .withOwnHeaders(OutputRecords.headersOf(records, index, DeadLetter.MOST_OWN_HEADERS))
+                                .withTimestamp(millis)
                         : new DeadLetter(
                                 partition.index(),
                                 offset,
@@ -77,7 +79,8 @@ public final class Rejects {
                                 reason,
                                 Math.max(0, whole.keyBytes()),
                                 Math.max(0, whole.valueBytes() - header),
-                                Optional.empty()));
+                                Optional.empty(),
+                                millis));
     }
 
     private boolean add(@Nullable String topic, DeadLetter letter) {
