@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -169,11 +170,14 @@ public final class Processor {
         List<ReadEnd> readEnds = input.readEnds();
         boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
         Optional<FutureRecord> future = unsealedFutureRecord();
+        // Only restatements carry it. An earlier time is still true of a later offset.
+        long unreadSinceMillis = input.unreadSinceMillis(offset);
         if (offset == sealed.offset()
                 && watermark == sealed.watermark()
                 && changes.isEmpty()
                 && !firstSight
                 && future.isEmpty()) {
+            sealed = sealed.withUnreadSince(unreadSinceMillis);
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
@@ -184,7 +188,8 @@ public final class Processor {
                 .withReadEnds(readEnds.stream())
                 .afterSkipping(skipped)
                 .stoppingBefore(future.stream())
-                .noting(notes);
+                .noting(notes)
+                .withUnreadSince(unreadSinceMillis);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -354,6 +359,7 @@ public final class Processor {
             case Outcome.Done _ -> accept(key);
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
+            case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
             case Outcome.Rejected(String reason) ->
                 reject(records, index, input.headRaisesWatermark() ? reason + Rejects.RAISED_WATERMARK : reason);
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
@@ -362,6 +368,18 @@ public final class Processor {
             window.endTurn(key, false);
         }
         return done;
+    }
+
+    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one. */
+    private boolean isLateAndGivenUp(Records records, int index) {
+        Layout layout = workshop.inputs().layout();
+        int partition = sealed.range().partition();
+        return layout.inputs()
+                        .get(layout.stageOf(partition))
+                        .state()
+                        .dropsLateAt(layout.locate(partition).index(), records.offsets()[index])
+                && Envelope.holdsEvent(records, index)
+                && Envelope.timestampOf(records, index) <= input.watermark();
     }
 
     private boolean skipOrBlock(Records records, int index) {
