@@ -304,6 +304,30 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
 - [K66](bug-K66-changed-tests-with-no-second-reader.md). Changes to fault tests had had no second reader
 - [E21](bug-E21-one-broker-led-everything.md). In the check of the promises, one broker led every partition
+- [Y30](bug-Y30-ranges-differ-after-a-hang.md). After a hang, the ranges of a partition differed on which events were late
+- [E40](bug-E40-retry-into-a-wiped-partition.md). A worker's own retry repeats a batch in a wiped partition
+- [G40](bug-G40-late-results-forgotten-by-the-next-leader.md). A wide job's next leader did not look for a lost commit's late results
+- [TC1](bug-TC1-timers-see-the-watermark-go-back.md). A key's processing-time timers saw the watermark go back
+- [TC2](bug-TC2-small-records-with-large-results.md). A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good
+- [TC3](bug-TC3-stall-behind-a-trimmed-span.md). Ranges stalled for ever behind a released epoch whose span had been trimmed
+- [TC4](bug-TC4-join-behind-a-function-does-not-wait.md). A join did not wait for its table if the stream first passed a function or a window
+- [TK1](bug-TK1-compacted-table.md). An outage and a compacted table gave wrong joins
+- [TK2](bug-TK2-requests-out-of-order-without-a-partitioner.md). With `Partitioner.NONE`, one key's requests to a service ran together and out of order
+- [TK3](bug-TK3-json-null.md). `JsonCodec` committed `null`, which it could not read
+- [TK4](bug-TK4-json-without-its-fields.md). `JsonCodec` wrote `{}` for a value whose fields it could not see
+- [TK5](bug-TK5-json-inputs-past-the-rules.md). Three inputs got past `JsonCodec`'s rules for bad records
+- [TK6](bug-TK6-a-failed-view-says-no-state.md). A read said that a key had no state if its view met a `BadRecordException`
+- [TK8](bug-TK8-late-event-loses-its-time.md). A late event lost its time
+- [TO1](bug-TO1-savepoint-of-an-upgrade-has-the-new-format.md). The savepoint that `upgrade` took to go back to could have the new format
+- [TO2](bug-TO2-repeats-behind-the-watermark.md). After a remedy, a window blocked on every repeated record
+- [TO3](bug-TO3-import-drops-fields.md). An import dropped fields of JSON state, and forgot what was abandoned
+- [TO4](bug-TO4-time-to-live-changes-its-clock.md). An upgrade that changed the clock of a time to live deleted live state
+- [TO5](bug-TO5-copy-makes-events-late.md). `savepoint copy-unread` made events late that were on time
+- [TO6](bug-TO6-export-after-a-time-to-live.md). After a state was given a time to live, its job's exports could not be imported
+- [TO7](bug-TO7-going-back-to-a-stop-repeats-results.md). Going back to a savepoint that had stopped its job repeated results without consent
+- [TO8](bug-TO8-up-after-vouching.md). After `--same-fields`, `up` refused to replace a dead process
+- [TR1](bug-TR1-savepoint-holds-up-replace-journal.md). `replace-journal` waited for ever for a savepoint that needed the lost journal
+- [Y40](bug-Y40-too-many-hangs-change-what-is-late.md). After more than 256 hangs, the ranges of a partition differed on which events were late
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
@@ -312,7 +336,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
 - [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
 - [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
-- [Y30](bug-Y30-ranges-differ-after-a-hang.md). After a hang, the ranges of a partition differed on which events were late
 - [L5](bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
 - [K36](bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 - [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
