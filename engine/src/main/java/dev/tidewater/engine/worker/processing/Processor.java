@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -93,7 +94,7 @@ public final class Processor {
         this.timers = layout.hasTimers(partition)
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
-        this.keys = new RangeKeys(call, cache, partition, hash -> sealed.watermarkOf(hash));
+        this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
@@ -169,11 +170,14 @@ public final class Processor {
         List<ReadEnd> readEnds = input.readEnds();
         boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
         Optional<FutureRecord> future = unsealedFutureRecord();
+        // Only restatements carry it. An earlier time is still true of a later offset.
+        long unreadSinceMillis = input.unreadSinceMillis(offset);
         if (offset == sealed.offset()
                 && watermark == sealed.watermark()
                 && changes.isEmpty()
                 && !firstSight
                 && future.isEmpty()) {
+            sealed = sealed.withUnreadSince(unreadSinceMillis);
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
@@ -184,7 +188,8 @@ public final class Processor {
                 .withReadEnds(readEnds.stream())
                 .afterSkipping(skipped)
                 .stoppingBefore(future.stream())
-                .noting(notes);
+                .noting(notes)
+                .withUnreadSince(unreadSinceMillis);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -255,7 +260,7 @@ public final class Processor {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
-        if (!input.isEmpty() && awaitsTables()) {
+        if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
             return Optional.of(Wait.TABLE);
         }
         if (window.awaited() != null) {
@@ -266,6 +271,11 @@ public final class Processor {
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    /** It may begin a load of timers, and say so only when it is asked again. */
+    private boolean hasTimerDue() {
+        return timers != null && timers.firstDue(input.watermark(), nowMillis()).isPresent();
     }
 
     private boolean awaitsTables() {
@@ -349,6 +359,7 @@ public final class Processor {
             case Outcome.Done _ -> accept(key);
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
+            case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
             case Outcome.Rejected(String reason) ->
                 reject(records, index, input.headRaisesWatermark() ? reason + Rejects.RAISED_WATERMARK : reason);
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
@@ -357,6 +368,18 @@ public final class Processor {
             window.endTurn(key, false);
         }
         return done;
+    }
+
+    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one. */
+    private boolean isLateAndGivenUp(Records records, int index) {
+        Layout layout = workshop.inputs().layout();
+        int partition = sealed.range().partition();
+        return layout.inputs()
+                        .get(layout.stageOf(partition))
+                        .state()
+                        .dropsLateAt(layout.locate(partition).index(), records.offsets()[index])
+                && Envelope.holdsEvent(records, index)
+                && Envelope.timestampOf(records, index) <= input.watermark();
     }
 
     private boolean skipOrBlock(Records records, int index) {
