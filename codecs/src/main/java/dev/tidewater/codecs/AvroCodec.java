@@ -39,9 +39,11 @@ public final class AvroCodec<T> implements Codec<T> {
     private final DatumWriter<T> writer;
     private final byte[] header;
     private final boolean sortsMaps;
+    private final boolean acceptsLosses;
     private final Map<ByteBuffer, Version<T>> versions = new HashMap<>();
 
-    private AvroCodec(GenericData model, Schema schema, byte[] header, boolean sortsMaps) {
+    private AvroCodec(GenericData model, Schema schema, byte[] header, boolean sortsMaps, boolean acceptsLosses) {
+        this.acceptsLosses = acceptsLosses;
         this.model = model;
         this.schema = schema;
         this.sortsMaps = sortsMaps;
@@ -51,7 +53,7 @@ public final class AvroCodec<T> implements Codec<T> {
     }
 
     public static AvroCodec<GenericRecord> of(Schema schema) {
-        return new AvroCodec<>(GenericData.get(), schema, new byte[0], AvroMaps.areIn(schema));
+        return new AvroCodec<>(GenericData.get(), schema, new byte[0], AvroMaps.areIn(schema), false);
     }
 
     /** For a class that Avro's compiler has generated. Avro is told to trust it and the types that it is made of. */
@@ -59,12 +61,12 @@ public final class AvroCodec<T> implements Codec<T> {
         SpecificData model = SpecificData.getForClass(type);
         Schema schema = model.getSchema(type);
         trust(schema);
-        return new AvroCodec<>(model, schema, new byte[0], AvroMaps.areIn(schema));
+        return new AvroCodec<>(model, schema, new byte[0], AvroMaps.areIn(schema), false);
     }
 
     /** Avro's single-object encoding. It also reads what the other schemas wrote, so it is the one to keep state in. */
     public AvroCodec<T> fingerprinted(Schema... others) {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, fingerprintHeader(schema), sortsMaps);
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, fingerprintHeader(schema), sortsMaps, acceptsLosses);
         for (Schema other : others) {
             codec.accept(fingerprintHeader(other), other);
         }
@@ -73,7 +75,7 @@ public final class AvroCodec<T> implements Codec<T> {
 
     /** The framing of schema registries: a zero byte and a schema's id. No registry is asked, so name the ids here. */
     public AvroCodec<T> registered(int id, Map<Integer, Schema> others) {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, idHeader(id), sortsMaps);
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, idHeader(id), sortsMaps, acceptsLosses);
         others.forEach((otherId, other) -> codec.accept(idHeader(otherId), other));
         return codec;
     }
@@ -86,7 +88,19 @@ public final class AvroCodec<T> implements Codec<T> {
      * with a map in them that such a release has stored.
      */
     public AvroCodec<T> withUnsortedMaps() {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, header, false);
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, header, false, acceptsLosses);
+        codec.versions.putAll(versions);
+        return codec;
+    }
+
+    // Lets stored values change as Avro resolves them. Off by default, since they change for good and in silence. Turn
+    // it
+    // on when an upgrade is refused with its name and that change is meant, or was made under an earlier release. No
+    // gain
+    // was measured. See journal/bug-TK10-avro-resolutions.md.
+    /** Lets an upgrade read stored values with a loss: a {@code long} as a {@code float}, or a removed symbol as its enum's default. */
+    public AvroCodec<T> withLossyUpgrades() {
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, header, sortsMaps, true);
         codec.versions.putAll(versions);
         return codec;
     }
@@ -101,11 +115,17 @@ public final class AvroCodec<T> implements Codec<T> {
         return sortsMaps ? format() + "/sorted-maps" : format();
     }
 
+    /** One that it reads with a loss is marked, so that it matches nothing stored and a refusal can say why. Inputs may still have it. */
     @Override
     public Set<String> olderFormats() {
         return versions.entrySet().stream()
                 .map(version ->
-                        formatOf(version.getKey().array(), version.getValue().schema()))
+                        formatOf(version.getKey().array(), version.getValue().schema())
+                                + (acceptsLosses
+                                                || !AvroResolutions.changeValues(
+                                                        version.getValue().schema(), schema, model)
+                                        ? ""
+                                        : "/lossy"))
                 .filter(format -> !format.equals(format()))
                 .collect(Collectors.toSet());
     }

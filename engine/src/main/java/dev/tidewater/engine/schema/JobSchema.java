@@ -136,6 +136,15 @@ public record JobSchema(
 
         /** The change to a field or a part that keeps it from reading what was stored, if that is the trouble. */
         Optional<String> changeSince(Formats stored) {
+            if (readsWithALoss(stored.written())
+                    || partsBeside(stored)
+                            .anyMatch(both -> both.now()
+                                    .formats()
+                                    .readsWithALoss(both.then().written()))) {
+                return Optional.of(
+                        "its Avro schema would round a stored number, read bytes as text, or read a removed symbol as"
+                                + " the enum's default; put that type back or, if that is meant, add withLossyUpgrades() to the codec");
+            }
             return Stream.concat(
                             descriptionsBeside(stored)
                                     .flatMap(both -> RecordFormat.obstacle(both.now(), both.then()).stream()),
@@ -148,6 +157,10 @@ public record JobSchema(
                                                     both.now().written(),
                                                     both.then().written())))
                     .findFirst();
+        }
+
+        private boolean readsWithALoss(String format) {
+            return older.contains(format + "/lossy");
         }
 
         Stream<RecordFormat.LostField> lostFields(Formats stored) {
