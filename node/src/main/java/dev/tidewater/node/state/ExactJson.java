@@ -79,7 +79,9 @@ final class ExactJson {
                 byte[] exported = Base64.getDecoder().decode(text);
                 Class<?> found = decode(exported).getClass();
                 byte[] shown = show(exported);
-                return json.equals(JsonTree.parse(shown, 0, shown.length))
+                Object unedited = JsonTree.parse(shown, 0, shown.length);
+                // An export of an earlier build names no cases.
+                return json.equals(unedited) || json.equals(JsonTree.without(JsonValues.CASE, unedited))
                         ? exported
                         : encode(json, type.or(() -> Optional.of(found)), true);
             }

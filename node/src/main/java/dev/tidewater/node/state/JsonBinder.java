@@ -27,6 +27,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,8 @@ final class JsonBinder {
                 when raw == byte[].class ->
                     bytesOf(fields).orElseThrow(() -> mismatch("an object without base64", raw));
                 case Map<?, ?> entries when Map.class.isAssignableFrom(raw) -> fromEntries(entries, type, raw);
+                case Map<?, ?> fields
+                when fields.get(JsonValues.CASE) instanceof String name -> fromCase(name, fields, raw);
                 case Map<?, ?> fields -> fromFields(fields, raw);
                 default -> throw mismatch(json.toString(), raw);
             };
@@ -170,6 +173,25 @@ final class JsonBinder {
                 SortedMap.class.isAssignableFrom(raw) ? new TreeMap<>() : new LinkedHashMap<>();
         entries.forEach((key, value) -> map.put(bind(key, argument(type, 0)), bind(value, argument(type, 1))));
         return map;
+    }
+
+    private static Object fromCase(String name, Map<?, ?> json, Class<?> type) throws ReflectiveOperationException {
+        List<Class<?>> named = casesOf(type)
+                .filter(it -> it.getSimpleName().equals(name))
+                .distinct()
+                .toList();
+        if (named.size() != 1) {
+            throw mismatch("'" + name + "'", type);
+        }
+        Map<?, ?> fields = new LinkedHashMap<>(json);
+        fields.remove(JsonValues.CASE);
+        return fromFields(fields, named.getFirst());
+    }
+
+    private static Stream<Class<?>> casesOf(Class<?> type) {
+        return type.isSealed()
+                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(JsonBinder::casesOf)
+                : Stream.of(type);
     }
 
     private static Object fromFields(Map<?, ?> json, Class<?> type) throws ReflectiveOperationException {

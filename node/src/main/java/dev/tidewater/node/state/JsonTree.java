@@ -46,6 +46,19 @@ final class JsonTree {
         return bytes.toByteArray();
     }
 
+    /** A copy in which no object has that field. */
+    static @Nullable Object without(String field, @Nullable Object tree) {
+        if (tree instanceof Map<?, ?> fields) {
+            Map<Object, @Nullable Object> rest = new LinkedHashMap<>();
+            fields.forEach((name, value) -> rest.put(name, without(field, value)));
+            rest.remove(field);
+            return rest;
+        }
+        return tree instanceof List<?> items
+                ? items.stream().map(item -> without(field, item)).toList()
+                : tree;
+    }
+
     /**
      * Throws {@link IllegalArgumentException} if a codec that read one tree and wrote the other has dropped a field or made one up.
      * It may spell a value in its own way, sort a set, and leave out a null.

@@ -41,7 +41,11 @@ final class JsonValues {
                     .build())
             .build();
 
-    private static final int DEEPEST = 32;
+    /** The field that names a record's class, if it is a case of a sealed interface. No Java field can have this name. */
+    static final String CASE = "@type";
+
+    /** More than {@code Codecs.record} stores. */
+    private static final int DEEPEST = 160;
 
     /** Parts that are shared are shown each time, so a few bytes could become any amount of JSON. */
     private static final int MOST_BYTES_PER_BYTE = 64;
@@ -190,6 +194,10 @@ final class JsonValues {
 
     private static Map<String, @Nullable Object> fieldsOf(Object value) {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        if (value instanceof Record
+                && Arrays.stream(value.getClass().getInterfaces()).anyMatch(Class::isSealed)) {
+            fields.put(CASE, value.getClass().getSimpleName());
+        }
         for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
             for (Field field : type.getDeclaredFields()) {
                 if (!Modifier.isStatic(field.getModifiers()) && !field.isSynthetic() && field.trySetAccessible()) {

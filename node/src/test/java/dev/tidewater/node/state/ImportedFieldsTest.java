@@ -27,6 +27,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,14 @@ class ImportedFieldsTest {
     record Renamed(long events, BigDecimal total) {}
 
     record Plain(long events) {}
+
+    sealed interface Balance {}
+
+    record Owes(long cents) implements Balance {}
+
+    record IsOwed(long cents) implements Balance {}
+
+    record Link(Link next) {}
 
     private static final String BILL = "{'events':3,'amount':300}";
 
@@ -161,6 +170,29 @@ class ImportedFieldsTest {
                 .contains("\"bill\",\"abandoned\":true,\"value\":{\"base64\"", "\"bill\",\"value\":8,\"expires\":9");
         assertThat(obstacle(expiring, again, "bill")).isEmpty();
         assertThatThrownBy(() -> write(expiring, export)).hasMessageContaining("was abandoned");
+    }
+
+    @Test
+    void theCaseOfASealedInterfaceIsShownAndCanBeGiven() throws IOException {
+        Codec<Balance> codec = Codecs.record(Balance.class);
+        Job job = keeping(codec);
+        String bytes = Base64.getEncoder().encodeToString(codec.encode(new Owes(5)));
+
+        String earlier = export(write(job, cell("{'cents':5},'value_bytes':'" + bytes + "'")), job);
+        String edited = export(write(job, earlier.replace("Owes", "IsOwed")), job);
+
+        assertThat(earlier).contains("{\"@type\":\"Owes\",\"cents\":5}}");
+        assertThat(edited).contains("{\"@type\":\"IsOwed\",\"cents\":5}}");
+        assertThatThrownBy(() -> write(job, earlier.replace("Owes", "Plain")))
+                .hasMessageContaining("'Plain' is not a Balance");
+    }
+
+    @Test
+    void aDeepRecordIsShownToItsEnd() throws IOException {
+        Job job = keeping(Codecs.record(Link.class));
+        String chain = "{\"next\":".repeat(120) + "null" + "}".repeat(120);
+
+        assertThat(export(write(job, cell(chain)), job)).contains(chain);
     }
 
     private static Job keeping(Codec<?> codec) {
