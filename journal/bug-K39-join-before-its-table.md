@@ -19,7 +19,7 @@ A stream that its own table is made from does not wait, and of two tables that a
 It costs a new job's first records about half a second, besides the time to load the table, and all other branches of that stream wait too. A stage's input in the layout has one more field, which an older
 worker skips, and `status` has one more kind of wait. `Stage` has one more component, which `startingAfter` sets.
 
-The stream waits only once. After that, a row and a record that are both on their way still race, as they do after an outage, and `join` is defined by what has arrived. `joinAsOf` has no race.
+The stream waits only once, unless [its table loses input](bug-TK1-compacted-table.md). After that, a row and a record that are both on their way still race, as they do after an outage, and `join` is defined by what has arrived. `joinAsOf` has no race.
 A stream's stage that has timers does not wait for its first input before the table's end is taken, and a table's rows that an operator holds back in event time are not waited for.
 
 ## Test

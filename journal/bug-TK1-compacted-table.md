@@ -16,10 +16,14 @@ A stage that accepts compaction and takes tombstones passes a gap only if its re
 But whatever lies past an end that a read has seen was appended after that read. A range keeps that time for its position in its checkpoint (`unreadSinceMillis`), so it passes through failovers, moves and savepoints, and stays fresh on a quiet table.
 Raising `delete.retention.ms` is the way on, and `status` says by how much.
 
+With that alone, the first reproduction still gave its wrong result, in an unhealthy job: the table was blocked, and the plain join went on with the old row.
+So whenever a table reports that it has lost input, for any cause, its streams now [wait for it](bug-K39-join-before-its-table.md) as in a new job, until it has caught up.
+
 **Cost.** Checkpoints have one more field, which older builds skip. Each read with such a gap asks for the topic's setting, which takes the right DescribeConfigs.
 A reader cannot tell what a gap held, so a table also blocks where no tombstone was lost. The time is unknown after an import, a repartitioning or a savepoint of an earlier build, and until the range has caught up it then blocks at any gap.
 
-**Not covered.** The setting is taken as it is at the read, so one that was lower during the outage is missed. Gaps from before the job was created are passed as before, so a new `joinAsOf` sees only the versions that were left by then.
+**Not covered.** In the moment after an outage before the leader hears of the block, a plain join's waiting records race with the table's, as they do after any outage.
+The setting is taken as it is at the read, so one that was lower during the outage is missed. Gaps from before the job was created are passed as before, so a new `joinAsOf` sees only the versions that were left by then.
 
 ## Test
 `CompactedTableTest` has both cases, which fail without the fix, and a short outage of a long-quiet table, which must not block.

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control;
 
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
@@ -11,6 +12,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import java.time.Duration;
@@ -25,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a stage of a new job begin once the tables that it is joined with have been loaded.
+ * Lets a stage of a new job begin once the tables that it is joined with have been loaded. It waits again if one of them loses input.
  *
  * <p>When the stage first has something to do, each stage that it awaits must in turn read its input to the end and publish its
  * outputs. Their rows are then in the join's topic ahead of anything that the waiting stage sends. Only the result is logged, so a
@@ -66,11 +68,39 @@ final class TableWaits {
     }
 
     void tick() {
+        context.job().stages().stream()
+                .filter(stage -> !stage.startsAfter().isEmpty())
+                .forEach(this::waitAgainIfATableIsBlocked);
         for (int stage = 0; stage < state.layout().inputs().size(); stage++) {
             if (!inputOf(stage).state().awaits().isEmpty()) {
                 advance(stage, waits.computeIfAbsent(stage, _ -> new Progress()));
             }
         }
+    }
+
+    /** The join would otherwise go on with rows that are out of date, for as long as it takes an operator to come. */
+    private void waitAgainIfATableIsBlocked(Stage<?, ?> stream) {
+        List<String> names =
+                state.layout().inputs().stream().map(Layout.Input::stage).toList();
+        int stage = names.indexOf(stream.name());
+        List<Integer> awaited = context.job().awaitedBy(stream).stream()
+                .map(table -> names.indexOf(table.name()))
+                .toList();
+        if (stage >= 0
+                && !awaited.contains(-1)
+                && inputOf(stage).state().awaits().isEmpty()
+                && awaited.stream().anyMatch(this::lacksInput)) {
+            waits.remove(stage);
+            context.decisions()
+                    .decide(new ControlEvent.InputChanged(
+                            stage, inputOf(stage).state().withAwaits(awaited)));
+        }
+    }
+
+    private boolean lacksInput(int stage) {
+        return tenuresOf(stage)
+                .flatMap(tenure -> roster.statusOf(tenure).stream())
+                .anyMatch(range -> range.reading().isTrimmed() || range.reading() == RangeStatus.Reading.TRUNCATED);
     }
 
     private void advance(int stage, Progress progress) {

@@ -90,10 +90,12 @@ class CompactedTableTest {
             restart(cluster.machines());
             pass(30);
             assertThat(problems()).anyMatch(problem -> problem.contains("may have missed a deletion"));
+            read();
+            pass(10);
+            assertThat(counts()).as("results while the table is blocked").containsExactly(10L);
 
             cluster.kafka().setTombstoneRetentionMillis(86_400_000);
             pass(10);
-            read();
 
             assertThat(counts()).containsExactly(10L, 30L);
             assertThat(problems()).isEmpty();

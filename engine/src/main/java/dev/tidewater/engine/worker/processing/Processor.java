@@ -71,7 +71,6 @@ public final class Processor {
 
     private Checkpoint sealed;
     private Checkpoint counted;
-    private boolean mayProcess;
     private boolean stopped;
     private boolean leftOut;
     private long stopOffset;
@@ -274,9 +273,7 @@ public final class Processor {
     }
 
     private boolean awaitsTables() {
-        mayProcess = mayProcess
-                || !workshop.inputs().layout().awaitsTables(sealed.range().partition());
-        return !mayProcess;
+        return workshop.inputs().layout().awaitsTables(sealed.range().partition());
     }
 
     private long nowMillis() {
