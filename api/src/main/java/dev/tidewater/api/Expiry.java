@@ -216,7 +216,7 @@ final class Expiry {
 
         @Override
         public Timers timers() {
-            return plain.timers();
+            return new GuardedTimers(plain.timers(), TAG_START);
         }
     }
 }

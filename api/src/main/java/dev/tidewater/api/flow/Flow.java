@@ -27,6 +27,10 @@ public final class Flow<K, V> {
         this.valueCodec = valueCodec;
     }
 
+    StagePlan<K, ?> stage() {
+        return place.stage();
+    }
+
     public Flow<K, V> filter(Predicate<? super V> keep) {
         return then(valueCodec, next -> (key, value, context) -> {
             if (keep.test(value)) {

@@ -84,11 +84,15 @@ public final class KeyedFlow<K, V> {
                     .forEach(stream ->
                             changes.route.feeds().forEach(rows -> stream.stage().startAfter(rows.stage())));
         }
-        return both.attach(
+        Flow<K, R> joined = both.attach(
                 name,
                 null,
                 (named, next) ->
                         new TableJoin<>(named, changes.valueCodec(), changes.inTimeOrder, timeField, joiner, next));
+        joined.stage()
+                .joinsStreamFrom(
+                        route.feeds().stream().<StagePlan<?, ?>>map(Feed::stage).toList());
+        return joined;
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.GuardedTimers;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
@@ -56,7 +57,7 @@ final class Processing<K, V, R> implements Operator<K, V> {
     public void accept(K key, V value, Context context) {
         Out out = new Out(key, context);
         try {
-            function.process(key, value, own(context), out);
+            function.process(key, value, new OwnStateOnly(context), out);
         } catch (Exception e) {
             out.repeatRefusal();
             throw unchecked(e);
@@ -72,7 +73,7 @@ final class Processing<K, V, R> implements Operator<K, V> {
         }
         Out out = new Out(key, context);
         try {
-            function.onTimer(key, timer, own(context), out);
+            function.onTimer(key, timer, new OwnStateOnly(context), out);
         } catch (Exception e) {
             out.repeatRefusal();
             throw unchecked(e);
@@ -82,10 +83,6 @@ final class Processing<K, V, R> implements Operator<K, V> {
 
     private RuntimeException unchecked(Exception e) {
         return e instanceof RuntimeException same ? same : new IllegalStateException(name + " threw " + e, e);
-    }
-
-    private Context own(Context context) {
-        return othersStates.isEmpty() ? context : new OwnStateOnly(context);
     }
 
     /** Remembers a refusal of what comes after the function, which may catch and drop even that. */
@@ -156,7 +153,7 @@ final class Processing<K, V, R> implements Operator<K, V> {
 
         @Override
         public Timers timers() {
-            return plain.timers();
+            return new GuardedTimers(plain.timers(), Name.TAG_START);
         }
 
         @Override

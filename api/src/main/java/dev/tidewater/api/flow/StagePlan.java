@@ -24,6 +24,10 @@ final class StagePlan<K, V> {
     private final Stage.Builder<K, V> builder;
     private final List<StagePlan<?, ?>> senders;
     private final List<StagePlan<?, ?>> awaited = new ArrayList<>();
+
+    /** The senders that only change the table of this stage's join, and so cause none of its results. */
+    private final Set<StagePlan<?, ?>> onlyRows = new HashSet<>();
+
     private final Branches<K, V> input = new Branches<>();
     private final List<Placed<K>> operators = new ArrayList<>();
     private final Set<String> operatorsStates = new HashSet<>();
@@ -62,9 +66,14 @@ final class StagePlan<K, V> {
         return senders.stream().mapToInt(sender -> sender.depth() + 1).max().orElse(0);
     }
 
-    /** Has the sources of this stage wait for another, except one that the other needs. */
+    /** Says that this stage begins with a join with a table, and which of its senders have the stream. */
+    void joinsStreamFrom(List<StagePlan<?, ?>> stream) {
+        senders.stream().filter(sender -> !stream.contains(sender)).forEach(onlyRows::add);
+    }
+
+    /** Has the sources of this stage's results wait for another stage, except one that the other needs. */
     void startAfter(StagePlan<?, ?> other) {
-        senders.forEach(sender -> sender.startAfter(other));
+        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(sender -> sender.startAfter(other));
         if (senders.isEmpty() && !other.needs(this)) {
             awaited.add(other);
             builder.startingAfter(other.settings().name());

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
@@ -22,6 +23,8 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.ProcessFunction;
+import dev.tidewater.api.flow.Table;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.testkit.Disruption;
 import dev.tidewater.testkit.Input;
@@ -39,6 +42,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +120,58 @@ class SilentMistakesTest {
 
         List<String> results = rig.results();
         assertThat(results).containsExactly("k4999 row");
+    }
+
+    @Test
+    void soDoesOneWhoseTableHasBeenJoinedOnTheWayToAnotherJoin() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Table<String, String> customers = pipeline.table(plain("customers"));
+            KeyedFlow<String, String> payments =
+                    pipeline.from(plain("payments")).byKey();
+            pipeline.from(plain("orders"))
+                    .byKey()
+                    .join("address", customers, (order, _) -> order)
+                    .byKey(Codecs.STRING)
+                    .join("paid", payments.asTable(), (_, row) -> "order with " + row.orElse("no payment"))
+                    .to(OUT);
+            payments.join("payer", customers, (_, row) -> "payment by " + row.orElse("nobody"))
+                    .to(OUT);
+        });
+
+        rig.harness.atOnce(() -> {
+            IntStream.range(0, 5_000).forEach(i -> rig.send("customers", "k" + i, "Ann", 0));
+            rig.send("payments", "k4999", "card", 1).send("orders", "k4999", "order", 2);
+        });
+
+        assertThat(rig.results()).containsExactlyInAnyOrder("k4999 order with card", "k4999 payment by Ann");
+    }
+
+    @Test
+    void aTimerIsRefusedIfItsTagWouldPassForAnOperatorsOrASweeps() {
+        ValueSpec<String> seen = new ValueSpec<>("seen", Codecs.STRING);
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(plain("left")
+                                .deadLetters("bad")
+                                .expiring(seen, Ttl.inProcessingTime(Duration.ofDays(1))))
+                        .byKey()
+                        .process("p", new ProcessFunction<String, String, String>() {
+                            @Override
+                            public void process(String key, String value, Context context, Consumer<String> out) {
+                                context.timers().set(Timer.inProcessingTime(0).tagged(value));
+                            }
+
+                            @Override
+                            public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+                                out.accept(timer.tag());
+                            }
+                        })
+                        .to(OUT));
+
+        rig.send("left", "k", "\1a", 0).send("left", "k", "\2b", 0).send("left", "k", "c", 0);
+
+        assertThat(rig.results()).containsExactly("k c");
+        assertThat(rig.harness.takeRejects("bad")).hasSize(2);
     }
 
     @Test
