@@ -14,3 +14,4 @@ It costs a small object for each call of a pipeline's function. A timer that was
 
 ## Test
 `SilentMistakesTest.aTimerIsRefusedIfItsTagWouldPassForAnOperatorsOrASweeps` fails without the fix.
+`AwkwardInputTest.aTimerLeftByWindowsOfAnotherSlideGivesNoResult` forges a window's timer on purpose, and now sets it past the guard. What it checks is unchanged.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
+import dev.tidewater.api.GuardedTimers;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
@@ -94,8 +95,9 @@ class AwkwardInputTest {
             left.byKey()
                     .<String>process(
                             "earlier-code",
-                            (_, _, context, _) ->
-                                    context.timers().set(Timer.inEventTime(106).tagged("\u0002w.")));
+                            (_, _, context, _) -> ((GuardedTimers) context.timers())
+                                    .plain()
+                                    .set(Timer.inEventTime(106).tagged("\u0002w.")));
             left.byKey()
                     .window(Windows.sliding(ofMillis(20), ofMillis(10)))
                     .aggregate("w", Aggregate.count())
