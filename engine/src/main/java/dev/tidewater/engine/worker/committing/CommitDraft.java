@@ -282,7 +282,7 @@ public final class CommitDraft {
     }
 
     /** Encodes and adds an upsert if it is held, and returns where it is then. */
-    private long settle(long upsert) {
+    public long settle(long upsert) {
         Held late = heldAt(upsert);
         if (late == null) {
             return upsert;

@@ -459,7 +459,10 @@ public final class Processor {
         long commit = draft.number();
         JobCall<?, ?> done = window.headCall();
         int group = changes.add(key, done.writes());
-        key.mark(commit, group, draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit)));
+        long upsert = draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit));
+        // Only a write of this commit keeps the key in the cache, and nothing else knows of an upsert that is held for
+        // it.
+        key.mark(commit, group, group >= 0 || key.isHolding() ? upsert : draft.settle(upsert));
         if (timers != null) {
             timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
         }
