@@ -8,7 +8,7 @@ public interface Context extends KeyState {
     /**
      * The event's time: by the stage's {@link EventTime}, or else its Kafka record's, or behind an internal topic that of the
      * call which emitted it. For an event-time timer it is the timer's time, and for a processing-time timer the earliest
-     * time that is not late, or the timer's own if the stage has no event time.
+     * time that is not late, or the timer's own if the stage has no event time or no watermark yet.
      */
     long timestampMillis();
 

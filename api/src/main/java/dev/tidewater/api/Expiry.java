@@ -33,9 +33,13 @@ final class Expiry {
             return declared.getClass();
         }
 
-        Lease leaseOf(KeyState stored, @Nullable Context context) {
+        Lease leaseOf(KeyState stored, @Nullable Context context, boolean byTimeOfDay) {
             return new Lease(
-                    ttl, tag, context, stored instanceof StateAt at ? at.millisIn(ttl.domain()) : Long.MIN_VALUE);
+                    ttl,
+                    tag,
+                    context,
+                    stored instanceof StateAt at ? at.millisIn(ttl.domain()) : Long.MIN_VALUE,
+                    byTimeOfDay);
         }
     }
 
@@ -43,7 +47,7 @@ final class Expiry {
     record AroundEvents<K, V>(Expiry expiry, KeyedFunction<K, V> function) implements KeyedFunction<K, V> {
         @Override
         public void process(K key, V value, Context context) throws Exception {
-            function.process(key, value, new Call(expiry, context));
+            function.process(key, value, new Call(expiry, context, false));
         }
     }
 
@@ -97,7 +101,7 @@ final class Expiry {
 
     /** For reading only. It has a clock only over a {@link StateAt}. */
     KeyState over(KeyState stored) {
-        return new States(this, stored, null);
+        return new States(this, stored, null, false);
     }
 
     <K> @Nullable View<K> aroundReads(@Nullable View<K> view) {
@@ -114,7 +118,9 @@ final class Expiry {
                 if (timer.tag().startsWith(TAG_START)) {
                     sweep(timer.tag().substring(TAG_START.length()), context);
                 } else if (function != null) {
-                    function.onTimer(key, timer, new Call(Expiry.this, context));
+                    boolean byTimeOfDay = timer.domain() == Timer.Domain.PROCESSING_TIME
+                            && context.timers().watermarkMillis() == Long.MIN_VALUE;
+                    function.onTimer(key, timer, new Call(Expiry.this, context, byTimeOfDay));
                 } else {
                     throw new IllegalStateException(timer + " is due, but its stage has no onTimer(...)");
                 }
@@ -139,7 +145,7 @@ final class Expiry {
     private void sweep(String name, Context context) {
         Rule rule = rules.get(name);
         if (rule != null) {
-            rule.open().apply(context, rule.leaseOf(context, context)).sweep();
+            rule.open().apply(context, rule.leaseOf(context, context, false)).sweep();
         }
     }
 
@@ -147,11 +153,13 @@ final class Expiry {
         private final Expiry expiry;
         private final KeyState stored;
         private final @Nullable Context context;
+        private final boolean byTimeOfDay;
 
         /** A list's walks must hear of changes that are made through any of its handles. */
         private final Map<String, Handle> opened = new HashMap<>();
 
-        States(Expiry expiry, KeyState stored, @Nullable Context context) {
+        States(Expiry expiry, KeyState stored, @Nullable Context context, boolean byTimeOfDay) {
+            this.byTimeOfDay = byTimeOfDay;
             this.expiry = expiry;
             this.stored = stored;
             this.context = context;
@@ -182,15 +190,16 @@ final class Expiry {
                 throw new IllegalArgumentException("state '" + name + "' is declared by both a " + kind.getSimpleName()
                         + " and a " + rule.kind().getSimpleName() + "; rename one");
             }
-            return (S) opened.computeIfAbsent(name, unused -> rule.open().apply(stored, rule.leaseOf(stored, context)));
+            return (S) opened.computeIfAbsent(
+                    name, unused -> rule.open().apply(stored, rule.leaseOf(stored, context, byTimeOfDay)));
         }
     }
 
     private static final class Call extends States implements Context {
         private final Context plain;
 
-        Call(Expiry expiry, Context plain) {
-            super(expiry, plain, plain);
+        Call(Expiry expiry, Context plain, boolean byTimeOfDay) {
+            super(expiry, plain, plain, byTimeOfDay);
             this.plain = plain;
         }
 

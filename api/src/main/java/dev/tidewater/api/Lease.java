@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param context null in a {@link View}, which changes nothing
  * @param readMillis the time if there is no context
+ * @param byTimeOfDay whether the call's timestamp is only the time of day, which must not expire what a backfill has written
  */
-record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis) {
+record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, boolean byTimeOfDay) {
     long nowMillis() {
         if (context == null) {
             return readMillis;
@@ -53,7 +54,7 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis) {
     }
 
     boolean isOver(Stamped<?> stamped) {
-        return stamped.endMillis() <= nowMillis();
+        return !(byTimeOfDay && ttl.domain() == Timer.Domain.EVENT_TIME) && stamped.endMillis() <= nowMillis();
     }
 
     void sweepAt(long millis) {

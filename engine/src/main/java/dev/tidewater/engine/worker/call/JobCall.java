@@ -301,7 +301,7 @@ public final class JobCall<K, V> implements Context {
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
         parking.requireItsThread();
         // Unencoded values are counted at their most, so only the first few are left so.
-        emissions.add(output, key, value, emittedMillis(), keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+        emissions.add(output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
         // The exact limit is checked at the end. This only stops a call before it fills the heap.
         if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
             throw tooLarge();
@@ -355,11 +355,6 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
         return keyState().state(spec);
-    }
-
-    /** Before there is a watermark no time is late, and the one just after it would fit no window. */
-    private long emittedMillis() {
-        return timer != null && watermark == WatermarkRule.NONE ? timer.atMillis() : timestampMillis;
     }
 
     private void check(StateSpec spec) {
@@ -439,7 +434,8 @@ public final class JobCall<K, V> implements Context {
         if (function == null) {
             throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
         }
-        boolean ownTime = due.domain() == Timer.Domain.EVENT_TIME || !hasEventTime;
+        // Before there is a watermark no time is late, and the one just after it would fit no window and no lifetime.
+        boolean ownTime = due.domain() == Timer.Domain.EVENT_TIME || !hasEventTime || watermark == WatermarkRule.NONE;
         timestampMillis = ownTime ? due.atMillis() : watermark + 1;
         function.onTimer(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), due, this);
     }
