@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * A pool of threads for each kind of task, so that no kind waits behind another. The sizes follow from how many tasks
@@ -32,6 +33,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private final ExecutorService upkeep;
     private final ExecutorService merges;
     private final ExecutorService longMerges;
+    private final PauseMeter pauses;
     private volatile boolean closed;
 
     public TaskPools(Executor loop) {
@@ -39,7 +41,12 @@ public final class TaskPools implements Tasks, AutoCloseable {
     }
 
     public TaskPools(Executor loop, String threadPrefix) {
+        this(loop, threadPrefix, System::nanoTime);
+    }
+
+    TaskPools(Executor loop, String threadPrefix, LongSupplier clock) {
         this.loop = loop;
+        this.pauses = new PauseMeter(clock);
         this.localReads = new GrowingPool(32, threads(threadPrefix + "local-read-"));
         // At normal priority, so many threads would starve the loop of a small machine until it missed its heartbeats.
         this.remoteReads = new GrowingPool(REMOTE_READERS, LowPriority.of(threads(threadPrefix + "remote-read-")));
@@ -71,17 +78,19 @@ public final class TaskPools implements Tasks, AutoCloseable {
 
     /**
      * Each request has a virtual thread, which inherits the job's class loader from the loop. Its time starts when that thread
-     * does, since others may hold every carrier.
+     * does, since others may hold every carrier. A failure that follows a pause says so, since the handler may have a timeout too.
      */
     private void startRequest(Callable<?> request, Duration timeout, Consumer<ServiceReply> then, Runnable last) {
         Thread.ofVirtual().name("service").start(() -> {
             Thread thread = Thread.currentThread();
+            PauseMeter.Reading begun = pauses.read();
             CompletableFuture<ServiceReply> reply = new CompletableFuture<>();
             CompletableFuture<Void> posted = reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
                     .exceptionally(_ -> {
                         thread.interrupt();
                         return ServiceReply.failed(new TimeoutException("no answer in " + timeout.toMillis() + " ms"));
                     })
+                    .thenApply(ending -> pauses.read().wasMuchPausedSince(begun) ? ending.afterAPause() : ending)
                     .thenAccept(ending -> post(() -> then.accept(ending)));
             reply.complete(ServiceReply.of(request));
             var _ = posted.thenRun(last);
@@ -108,6 +117,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        pauses.close();
         for (Kind kind : Kind.values()) {
             pool(kind).shutdownNow();
         }

@@ -21,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,29 @@ class TaskPoolsTest {
         answer.complete("late");
         mail.take().run();
         assertThat(heard).containsExactly("reply", "end");
+    }
+
+    @Test
+    void aFailureSaysWhetherTheProcessStoodStillMeanwhile() throws Exception {
+        AtomicLong clock = new AtomicLong();
+        Duration never = Duration.ofMinutes(1);
+        List<ServiceReply> replies = new ArrayList<>();
+        try (TaskPools paused = new TaskPools(mail::add, "", clock::get)) {
+            paused.callService(() -> clock.addAndGet(never.toNanos()), never, replies::add);
+            mail.take().run();
+            paused.callService(
+                    () -> {
+                        clock.addAndGet(never.toNanos());
+                        throw new TimeoutException("the handler's own");
+                    },
+                    never,
+                    replies::add);
+            mail.take().run();
+            paused.callService(() -> new LinkedBlockingQueue<>().take(), Duration.ofMillis(20), replies::add);
+            mail.take().run();
+        }
+
+        assertThat(replies).extracting(ServiceReply::paused).containsExactly(false, true, false);
     }
 
     private static int niceness() throws IOException {

@@ -6,15 +6,18 @@ import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
-/** Services that never fail, and always take the same time, for the nodes that start after this is made. */
+/** Services that fail only when told to, and always take the same time, for the nodes that start after this is made. */
 final class SteadyServices {
     private final List<String> answers = new ArrayList<>();
     private Duration delay = Duration.ZERO;
+    private final Queue<ServiceReply> failures = new ArrayDeque<>();
 
     SteadyServices(Cluster cluster) {
         cluster.tap((_, ports) -> tap(ports));
@@ -22,6 +25,11 @@ final class SteadyServices {
 
     void answerAfter(Duration newDelay) {
         delay = newDelay;
+    }
+
+    /** The next request that has no such order yet ends like this. */
+    void failNext(ServiceReply failure) {
+        failures.add(failure);
     }
 
     /** One for each request that has begun. */
@@ -40,7 +48,8 @@ final class SteadyServices {
             public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then) {
                 ServiceReply reply = ServiceReply.of(request);
                 answers.add(String.valueOf(reply.answer()));
-                ports.loop().schedule(delay, () -> then.accept(reply));
+                ServiceReply ending = failures.isEmpty() ? reply : failures.remove();
+                ports.loop().schedule(delay, () -> then.accept(ending));
             }
         };
         return new Ports(

@@ -26,6 +26,9 @@ import java.util.function.Predicate;
 final class CallRunner {
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** A process that is throttled all the time must still learn that a service is down. */
+    private static final int MOST_PAUSES = 10;
+
     private final Workshop workshop;
     private final Stages stages;
     private final Witness witness;
@@ -137,6 +140,7 @@ final class CallRunner {
         }
         pending.phase = Phase.IDLE;
         pending.hasAsked = false;
+        pending.wasPaused = false;
         pending.predatesBlock = false;
     }
 
@@ -201,7 +205,13 @@ final class CallRunner {
         BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
         workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
-                call.onReply(reply);
+                // The whole call is run again, since the handler may have used up its request.
+                if (reply.paused() && pending.pauses < MOST_PAUSES) {
+                    pending.pauses++;
+                    pending.wasPaused = true;
+                } else {
+                    call.onReply(reply);
+                }
                 wake(pending, call);
             }
         });

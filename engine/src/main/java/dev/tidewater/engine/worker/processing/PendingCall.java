@@ -112,6 +112,12 @@ final class PendingCall {
     /** Whether its range has been blocked since it began. If it throws, that may be for the same cause, which may be over. */
     boolean predatesBlock;
 
+    /** Whether a request of this attempt has failed across a pause of the process, so that it must start afresh. */
+    boolean wasPaused;
+
+    /** How many of its attempts have ended like that. */
+    int pauses;
+
     /** Whether it waits to be started ahead of its turn. */
     boolean isQueued;
 
@@ -130,6 +136,6 @@ final class PendingCall {
     }
 
     boolean isStale() {
-        return phase != Phase.IDLE && version != key.version;
+        return phase != Phase.IDLE && (wasPaused || version != key.version);
     }
 }
