@@ -52,6 +52,9 @@ final class UnreadMerge {
     /** Records that were taken out of the way, because partitions waited for each other. */
     private final Map<Place, Queue<ConsumerRecord<byte[], byte[]>>> setAside = new HashMap<>();
 
+    /** The numbers of partitions that would explain every record which is in neither its key's saved partition nor its latest. */
+    private final BitSet countsBetween = new BitSet();
+
     private long bytesSetAside;
 
     /** @param unread reads a partition from its first unread record, and ends any earlier reading of it */
@@ -64,6 +67,7 @@ final class UnreadMerge {
         this.partitions = partitions;
         this.partitioner = partitioner;
         this.unread = unread;
+        countsBetween.set(0, partitions);
     }
 
     /**
@@ -78,6 +82,7 @@ final class UnreadMerge {
                     && partitioner != Partitioner.NONE
                     && homeOf(record.key(), partitions) != record.partition()) {
                 splitKeys.computeIfAbsent(ByteBuffer.wrap(record.key()), _ -> new SplitKey(order));
+                noteIfBetween(record.key(), record.partition());
             }
         });
         if (!splitKeys.isEmpty()) {
@@ -89,9 +94,20 @@ final class UnreadMerge {
             });
         }
         splitKeys.forEach((buffer, key) -> {
-            byte[] bytes = new byte[buffer.remaining()];
-            buffer.get(0, bytes);
+            byte[] bytes = bytesOf(buffer);
             key.sortBy(partition -> ageOf(bytes, partition));
+            key.disagreement()
+                    .filter(_ -> order != KeyOrder.TIMESTAMPS && mayHaveComeBack(bytes))
+                    .ifPresent(evidence -> {
+                        throw new KafkaSetupException(
+                                "the order of the key '" + new String(bytes, StandardCharsets.UTF_8)
+                                        + "' is in doubt, and nothing was copied. It has " + evidence
+                                        + ". The topic has grown more than once, so the key may have come back to a partition, and only timestamps can"
+                                        + " order its records. If they say when the records were sent, give --key-order timestamps");
+                    });
+        });
+        splitKeys.forEach((buffer, key) -> {
+            byte[] bytes = bytesOf(buffer);
             key.disagreement().filter(_ -> order == KeyOrder.AGREED).ifPresent(evidence -> {
                 throw new KafkaSetupException(
                         "the order of the key '" + new String(bytes, StandardCharsets.UTF_8)
@@ -130,6 +146,31 @@ final class UnreadMerge {
         if (!splitKeys.values().stream().allMatch(SplitKey::isDone)) {
             throw changed();
         }
+    }
+
+    private void noteIfBetween(byte[] key, int partition) {
+        if (partition == homeOf(key, savedPartitions) || countsBetween.isEmpty()) {
+            return;
+        }
+        BitSet counts = new BitSet();
+        IntStream.range(savedPartitions + 1, partitions)
+                .filter(count -> homeOf(key, count) == partition)
+                .forEach(counts::set);
+        // A record that no number explains was misplaced by its sender.
+        if (!counts.isEmpty()) {
+            countsBetween.and(counts);
+        }
+    }
+
+    /** After two growths a key has done so only if it is where it began. After more, any may have. */
+    private boolean mayHaveComeBack(byte[] key) {
+        return countsBetween.isEmpty() || homeOf(key, savedPartitions) == homeOf(key, partitions);
+    }
+
+    private static byte[] bytesOf(ByteBuffer key) {
+        byte[] bytes = new byte[key.remaining()];
+        key.get(0, bytes);
+        return bytes;
     }
 
     private void readAll(Consumer<ConsumerRecord<byte[], byte[]>> each) {

@@ -16,10 +16,13 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnreadMergeTest {
     private static final int KEYS = 20;
@@ -63,6 +66,24 @@ class UnreadMergeTest {
         }
 
         assertThat(byKey(merge(2, 12, KeyOrder.PARTITIONS, this::partition))).isEqualTo(byKey(sent));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4 6 8", "4 6 8 10", "3 5 7 11"})
+    void aKeyThatMayHaveComeBackToAPartitionIsOrderedOnlyByTimestamps(String growth) {
+        List<Integer> counts =
+                Stream.of(growth.split(" ")).map(Integer::valueOf).toList();
+        counts.forEach(count -> sendEveryKey(count, key -> 100L * count + key));
+        int saved = counts.getFirst();
+        int now = counts.getLast();
+
+        for (KeyOrder order : List.of(KeyOrder.AGREED, KeyOrder.PARTITIONS)) {
+            assertThatThrownBy(() -> merge(saved, now, order, this::partition))
+                    .hasMessageContaining("--key-order timestamps")
+                    .hasMessageNotContaining("--key-order partitions");
+        }
+        assertThat(byKey(merge(saved, now, KeyOrder.TIMESTAMPS, this::partition)))
+                .isEqualTo(byKey(sent));
     }
 
     /** Each partition has its keys in an order of its own, so partitions wait for each other. */
