@@ -13,6 +13,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +127,33 @@ class KafkaLossesTest extends StagedCounts {
         goBackAndCountOne();
 
         assertRight(3);
+    }
+
+    @Test
+    void aJournalThatIsLostAfterAnOrderlyStopCanBeReplacedByGoingBack() {
+        int events = (int) (3 * scenario.settings().snapshotAge().toSeconds()) + 7;
+        count(events);
+        stopInOrderAndLoseTheJournal();
+
+        assertThat(problems()).anyMatch(problem -> problem.contains("--go-back"));
+        RemedyAnswer plain = order(new Remedy.ReplaceJournal());
+        assertThat(plain.kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        assertThat(plain.text()).contains("--go-back");
+        goBackAndCountOne();
+
+        assertThat(counts().stream().distinct()).isEqualTo(upTo(events + 3));
+        assertThat(counts().getLast()).isEqualTo(events + 3);
+    }
+
+    private void stopInOrderAndLoseTheJournal() {
+        cluster.workers().forEach(worker -> worker.terminate(Duration.ofMinutes(1), _ -> {}));
+        // Long enough for the collector to delete whatever it does not spare.
+        pass(3 * scenario.settings().collectionInterval().toSeconds() + 10);
+        assertThat(operator.status().orElseThrow().workers()).isEmpty();
+        cluster.controllers().forEach(Machine::kill);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.machines().forEach(cluster::boot);
+        pass(30);
     }
 
     @Test

@@ -113,10 +113,13 @@ public final class ControlState {
                 planned.released().forEach(term -> setRole(term, Role.LEAVING));
                 move(planned.moves());
             }
-            case ControlEvent.Adopted(Epoch epoch) -> put(tenure(epoch).asAdopted());
+            case ControlEvent.Adopted(Epoch epoch) -> {
+                put(tenure(epoch).asAdopted());
+                dropNeedlessFallbacksAround(epoch);
+            }
             case ControlEvent.Closed(Checkpoint closing) -> {
                 put(tenure(closing.epoch()).closedAt(closing));
-                fallbacks.remove(closing.epoch());
+                dropNeedlessFallbacksAround(closing.epoch());
             }
             case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
@@ -139,6 +142,14 @@ public final class ControlState {
             case ControlEvent.HangCleared(CallSite site, boolean retried) -> clearHang(site, retried);
             case ControlEvent.Restated restated -> restore(restated);
         }
+    }
+
+    private void dropNeedlessFallbacksAround(Epoch epoch) {
+        Stream.concat(Stream.of(epoch), tenure(epoch).predecessors().stream())
+                .filter(it -> findTenure(it)
+                        .filter(tenure -> !tenure.isClosed() || needsTheJournal(tenure))
+                        .isEmpty())
+                .forEach(fallbacks::remove);
     }
 
     private void includeJournal(int journal) {
@@ -240,7 +251,7 @@ public final class ControlState {
         return hungCalls;
     }
 
-    /** Of open epochs only. */
+    /** Of open epochs, and of closed ones that {@linkplain #needsTheJournal need the journal}. */
     public Collection<Checkpoint> fallbacks() {
         return fallbacks.values();
     }
@@ -378,6 +389,11 @@ public final class ControlState {
                                 .isPresent());
     }
 
+    /** Whether an epoch is closed, and some of its keys' state can still be found only through its spans. */
+    public boolean needsTheJournal(Tenure tenure) {
+        return tenure.closing().filter(closing -> !closing.spans().isEmpty()).isPresent() && isBuiltOn(tenure);
+    }
+
     private void create(ControlEvent.Created created) {
         layout = Optional.of(created.layout());
         for (int partition = 0; partition < created.startOffsets().size(); partition++) {
@@ -442,6 +458,7 @@ public final class ControlState {
 
     private void remove(Tenure tenure) {
         tenures.remove(tenure.epoch());
+        fallbacks.remove(tenure.epoch());
         Objects.requireNonNull(byPartition.get(tenure.range().partition())).remove(tenure.epoch());
         byOwner.computeIfPresent(
                 tenure.owner(), (owner, epochs) -> epochs.remove(tenure.epoch()) && epochs.isEmpty() ? null : epochs);

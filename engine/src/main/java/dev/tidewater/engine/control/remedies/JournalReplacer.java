@@ -66,11 +66,11 @@ public final class JournalReplacer {
             return new Assessment.Refused(
                     watch.loss().get() + ". Create it again first; a controller that starts with --partitions does so");
         }
-        if (remedy.goBack() && watch.findLostOwner().isPresent()) {
+        if (remedy.goBack() && describeLostState().isPresent()) {
             return assessGoingBack();
         }
-        return watch.findLostOwner()
-                .<Assessment>map(member -> new Assessment.Refused(lostOwner(member)))
+        return describeLostState()
+                .<Assessment>map(Assessment.Refused::new)
                 .orElse(new Assessment.Possible(
                         "The workers save all their state to the store and join again, and the job goes on with the new topic "
                                 + context.topics().journal()
@@ -93,13 +93,25 @@ public final class JournalReplacer {
                 fallbacks.add(fallback.get());
             }
         }
+        for (Tenure tenure : watch.leftInTheJournal()) {
+            Optional<Checkpoint> fallback = state.fallbackOf(tenure.epoch());
+            if (fallback.isEmpty()) {
+                return new Assessment.Refused(
+                        "range " + tenure.range()
+                                + " has no snapshot to go back to, as when it had just moved. Start a new job from a savepoint");
+            }
+            fallbacks.add(fallback.get());
+        }
+        String owners = watch.lostOwners().isEmpty()
+                ? "the workers that have stopped"
+                : watch.lostOwners().stream().map(Member::id).collect(Collectors.joining(", "));
         String places = fallbacks.stream()
                 .limit(MAX_LISTED)
                 .map(it -> "\n  " + it.range() + " goes on at offset " + it.offset() + " of "
                         + state.layout().locate(it.range().partition()) + ".")
                 .collect(Collectors.joining());
         return new Assessment.Possible(
-                "The ranges of " + watch.lostOwners().stream().map(Member::id).collect(Collectors.joining(", "))
+                "The ranges of " + owners
                         + " go back to their last snapshots, so be sure that those processes have stopped." + places
                         + (fallbacks.size() > MAX_LISTED ? "\n  And " + (fallbacks.size() - MAX_LISTED) + " more." : "")
                         + "\nWhatever they had processed since is processed again. Its results are published twice, and a later stage"
@@ -150,12 +162,18 @@ public final class JournalReplacer {
                                 state.isBuiltOn(tenure) && !closing.spans().isEmpty())
                         .orElse(true))
                 .findFirst()
-                .map(tenure -> watch.findLostOwner()
-                        .map(member -> "But " + lostOwner(member))
+                .map(tenure -> describeLostState()
+                        .map(what -> "But " + what)
                         .orElse("It waits for range " + tenure.range()
                                 + " to be saved to the store. If that lasts, start a new job from a savepoint"))
                 .or(() -> state.savingUnderWay()
                         .map(saving -> "It waits for savepoint " + saving.id() + "; if that is stuck, delete it"));
+    }
+
+    private Optional<String> describeLostState() {
+        return watch.findLostOwner()
+                .map(JournalReplacer::lostOwner)
+                .or(() -> watch.describeLeftInTheJournal().map(what -> "the " + what));
     }
 
     private static String lostOwner(Member member) {

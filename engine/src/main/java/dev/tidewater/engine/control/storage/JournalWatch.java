@@ -5,6 +5,7 @@ import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
@@ -93,6 +94,22 @@ public final class JournalWatch {
                 .toList();
     }
 
+    /** The ranges whose last owner has stopped, and whose latest state no worker has taken up from the journal. */
+    public List<Tenure> leftInTheJournal() {
+        return state.tenures().stream()
+                .filter(tenure ->
+                        tenure.isCurrent() && state.needsTheJournal(tenure) && !roster.isResponsive(tenure.owner()))
+                .toList();
+    }
+
+    /** Says so, if there are any. */
+    public Optional<String> describeLeftInTheJournal() {
+        return leftInTheJournal().stream()
+                .findFirst()
+                .map(tenure -> "latest state of range " + tenure.range()
+                        + " was only in the lost journal, since its worker had stopped. To go on, " + GO_BACK);
+    }
+
     public List<String> problems() {
         return loss().map(what -> what + ", so the job is blocked. " + wayOut()).or(this::findTrim).stream()
                 .toList();
@@ -103,6 +120,7 @@ public final class JournalWatch {
                 .map(member -> "The latest state of " + member.id()
                         + " was only there and in that worker, which has not been heard from. If it is gone, "
                         + GO_BACK)
+                .or(() -> describeLeftInTheJournal().map(what -> "The " + what))
                 .orElse("Do not stop any worker, since they still have all the state. "
                         + (successor().isEmpty() ? "Create the topic again, and run" : "Run")
                         + " 'tidewater replace-journal'");
