@@ -27,6 +27,7 @@ The setting is taken as it is at the read, so one that was lower during the outa
 
 ## Test
 `CompactedTableTest` has both cases, which fail without the fix, and a short outage of a long-quiet table, which must not block.
+The first reproductions were run again on real processes. Both block with no wrong result, and the control with no outage passes.
 
 ## Attacked
 Nobody else has tried yet.

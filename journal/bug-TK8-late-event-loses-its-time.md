@@ -15,7 +15,7 @@ A late event or a dead letter has the header `record-timestamp`. It holds the or
 It costs about 30 bytes for each such record. An original's own header of that name gets the prefix `original-`, as the others do.
 
 ## Test
-`RejectsTimeTest` fails without the fix.
+`RejectsTimeTest` fails without the fix. In the first reproduction, run again on real processes, the late record had its time.
 
 ## Attacked
 Nobody else has tried yet.

@@ -20,6 +20,7 @@ It costs a field in the control log and one in the order, which older builds ski
 
 ## Test
 `LateRepeatsTest.oneOrderPassesThemAllAndNoClosedWindowChanges` goes through a restart of all nodes. Its control shows that a plain skip leaves the job blocked.
+The first reproduction was run again on real processes, with the new option. One order let all eleven windows come. The one that had been open counted 222 for 200.
 
 ## Attacked
 Nobody else has tried yet.

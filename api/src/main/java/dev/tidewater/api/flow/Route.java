@@ -92,7 +92,7 @@ record Route<K, V>(
             }
             if (millis <= context.timers().watermarkMillis()) {
                 throw new BadRecordException("a record for the time " + millis + " is late at operator " + name
-                        + "; either an operator's remedy has repeated it, and skip-record with --all-late passes all such records,"
+                        + "; either an operator's remedy has repeated it, and a skip with --all-late passes all such records,"
                         + " or an earlier function has emitted it from a timer that was set in the past");
             }
             operator.accept(key, value, context);

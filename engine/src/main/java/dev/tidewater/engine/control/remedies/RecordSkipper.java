@@ -45,9 +45,10 @@ final class RecordSkipper {
         int stage =
                 context.state().layout().stageOf(sites.partitionOf(skip.site()).orElseThrow());
         Layout.Input input = context.state().layout().inputs().get(stage);
-        String more = " So is every other record that " + input.topic() + " holds by now, if stage " + input.stage()
-                + " refuses it and it is behind the watermark. A record that a remedy has repeated was counted the first time;"
-                + " any other is lost.";
+        String more =
+                " It also drops every other record that " + input.topic() + " holds by now, if stage " + input.stage()
+                        + " refuses it and it is behind the watermark. A record that a remedy has repeated was counted the first time;"
+                        + " any other is lost.";
         context.ports()
                 .log()
                 .estimateEnds(
