@@ -26,11 +26,11 @@ public final class StageLayout {
      * One state.
      *
      * @param spec as its author gave it
-     * @param start what the names of its cells begin with, unless it expires
+     * @param start what the names of its cells begin with or, if it expires, those of its staged cells
      */
     public record State(StateSpec spec, byte[] start, Optional<StoredExpiry> expiry) {
         State(StateSpec spec, Optional<StoredExpiry> expiry) {
-            this(spec, CellNames.startOf(spec.name()), expiry);
+            this(spec, CellNames.startOf((expiry.isPresent() ? EXPIRING : "") + spec.name()), expiry);
         }
 
         public Codec<?> valueCodec() {
@@ -55,7 +55,11 @@ public final class StageLayout {
         }
     }
 
+    /** Keeps the staged cells of a state that expires apart from abandoned ones that have its author's name for it. */
+    private static final String EXPIRING = "\u0001~";
+
     private final Set<String> takenAsBytes = new ConcurrentSkipListSet<>();
+    private final Set<String> withKeptBytes = new ConcurrentSkipListSet<>();
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
     private final int firstPartition;
@@ -117,6 +121,13 @@ public final class StageLayout {
         return state;
     }
 
+    /** The declared state whose cells are staged under a name, if there is one. */
+    Optional<State> stagedAs(String name) {
+        boolean expires = name.startsWith(EXPIRING);
+        return Optional.ofNullable(states.get(expires ? name.substring(EXPIRING.length()) : name))
+                .filter(state -> state.expiry().isPresent() == expires);
+    }
+
     /** State that the job keeps without declaring it, whose cells are taken as they are. */
     public State undeclared(String name) {
         if (name.startsWith("\u0001")
@@ -131,6 +142,17 @@ public final class StageLayout {
     /** The names that have been {@linkplain #undeclared asked for}. */
     Set<String> takenAsBytes() {
         return takenAsBytes;
+    }
+
+    /** Notes that a cell of a declared state goes in as the bytes that were given, and was not rebuilt from its fields. */
+    public void noteKeptBytes(String name) {
+        withKeptBytes.add(name);
+    }
+
+    boolean keepsBytesOf(String storedName) {
+        return StoredState.of(stage).entrySet().stream()
+                .anyMatch(
+                        state -> state.getValue().name().equals(storedName) && withKeptBytes.contains(state.getKey()));
     }
 
     public void requireCanFire(Timer timer) {

@@ -79,7 +79,9 @@ final class ExactJson {
                 byte[] exported = Base64.getDecoder().decode(text);
                 Class<?> found = decode(exported).getClass();
                 byte[] shown = show(exported);
-                return json.equals(JsonTree.parse(shown, 0, shown.length))
+                Object unedited = JsonTree.parse(shown, 0, shown.length);
+                // An export of an earlier build names no cases.
+                return json.equals(unedited) || json.equals(JsonTree.without(JsonValues.CASE, unedited))
                         ? exported
                         : encode(json, type.or(() -> Optional.of(found)), true);
             }
@@ -92,6 +94,12 @@ final class ExactJson {
         }
     }
 
+    /** Whether what {@link #read} returned stood in the line as bytes. */
+    static boolean wereGiven(Map<?, ?> line, String field, byte[] read) {
+        return JsonBinder.bytesOf(line.get(field)).isPresent()
+                || Base64.getEncoder().encodeToString(read).equals(line.get(field + BYTES));
+    }
+
     private boolean comesBack(byte[] shown, byte[] bytes) {
         try {
             Object json = JsonTree.parse(shown, 0, shown.length);
@@ -100,7 +108,8 @@ final class ExactJson {
             return Arrays.equals(bytes, encode(json, type, isStoredAsJson));
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
-            isLossy = true;
+            // JSON of an earlier layout says nothing about the next value.
+            isLossy = !codec.format().equals("json");
             return false;
         }
     }
@@ -112,7 +121,9 @@ final class ExactJson {
             return raw.get();
         }
         if (codec.format().equals("json")) {
-            return codec.encode(decode(JsonTree.toBytes(json)));
+            byte[] bytes = codec.encode(decode(JsonTree.toBytes(json)));
+            JsonTree.requireSameFields(json, JsonTree.parse(bytes, 0, bytes.length));
+            return bytes;
         }
         try {
             Type known = as.orElseThrow(() ->

@@ -93,7 +93,7 @@ public final class Processor {
         this.timers = layout.hasTimers(partition)
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
-        this.keys = new RangeKeys(call, cache, partition, hash -> sealed.watermarkOf(hash));
+        this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
@@ -259,7 +259,7 @@ public final class Processor {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
-        if (!input.isEmpty() && awaitsTables()) {
+        if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
             return Optional.of(Wait.TABLE);
         }
         if (window.awaited() != null) {
@@ -270,6 +270,11 @@ public final class Processor {
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    /** It may begin a load of timers, and say so only when it is asked again. */
+    private boolean hasTimerDue() {
+        return timers != null && timers.firstDue(input.watermark(), nowMillis()).isPresent();
     }
 
     private boolean awaitsTables() {
