@@ -168,6 +168,42 @@ These runs of others failed shortly before. They are recorded as they were repor
 | `5a70842a` | `ChaosIT`, with the shop job | **Failed** P7: a journal partition that no term had used kept its probes ([H22](bug-H22-probes-in-unused-journals.md)). |
 | `2038347b` | `chaos --job shop --kafka 3.9 --operation unclean-election --duration 10s`, seed 989609 | **Failed** to catch up after its storm, on four cores at a load average of about 100. It was still progressing, with 134,278 outputs to come, and was ended before its checkers ran. So nothing is known of its answers. |
 
+## The runs of `2c11d9d9`
+They ran two at a time on eight cores, at a load average of about 60 to 160 on 32 cores. p99 was 1 to 7 s before any fault, so they say nothing of PR8. No run lost data or gave a wrong answer.
+
+| seed | seconds, trap or trials | verdict |
+| --- | --- | --- |
+| 10101 | all the usual trials, with a storm of 60 s | Passed, with 162,845 events and 57 faults. |
+| 10102 | 160 | Passed, with 241,369 events and 29 faults. It was so slow that it had one storm, not two. |
+| 10103 | `old-voter` | Passed, with 35,417 events. |
+| 10104 | `empty-voter` | Passed, with 34,444 events. |
+| 10105 | `forgotten-producer` | Passed, with 50,375 events. |
+| 10106 | `forgotten-after-a-cut` | Passed, with 50,827 events. |
+| 10107 | `frozen-through-replace` | Passed, with 34,460 events, and the trap hit. |
+| 10108 | `wrong-clock-at-start`, `suspension` | Passed, with 36,074 events. |
+| 10109 | `new-release`, from `6bfbb9f` | **Failed** PR42. A controller of the old build exited twice with 1, when it met a control record of a later format. [That is documented](../docs/savepoints.md#formats), and the judge does not allow for it. Every answer was right, for 224,693 events and 11 faults. |
+| 10110 | 300 | Passed, on a directory, with 678,196 events and 37 faults in two storms. Its second job took 152 s to come to rest, of the 180 allowed. |
+| 10122 | 80 | Passed, on a directory, with 269,447 events and 28 faults. |
+| 10123 | 80 | Passed, with 345,559 events and 25 faults. |
+
+The traps below are new, and ran at 600 events a second, or 300 for seed 10118.
+
+| seed | trap | verdict |
+| --- | --- | --- |
+| 10113 | `full-disks`, with `IMPORT=1` | Passed, with 47,139 events and 26 faults. |
+| 10114 | `lost-control-log`, with `HEIR_PARTITIONS=9` | Passed, with 179,146 events and 26 faults. |
+| 10115 | `lost-journal` | **Failed** PR16 and PR41. After the second `replace-journal` the job waited for a savepoint that needed the lost journal, which is bug TR1. It also **failed** PR56, by a fault of the judge: the job was called healthy 3 s after a partition had published results, and the judge dates those by their calls, which were over 30 s earlier. The judge was not changed. |
+| 10116 | `lost-files` | Passed, with 66,350 events and 9 faults. |
+| 10117 | `stale-brokers` | Passed, with 52,564 events and 4 faults. |
+| 10118 | `journal-lost-in-a-savepoint` | **Failed** PR65. This trap is aimed at TR1. Once the savepoint was deleted, as `status` advises, the job came to rest in 17 s, and every answer was right for 22,012 events. |
+| 10120 | `lost-journal` | **Failed** PR16 and PR41 after its first `replace-journal`, by TR1 again. Like seed 10115 it had no last audit, so no run has finished this trap. |
+
+A second program judged the records of all these runs but the trials, for what the judge leaves out. It compared the offset of each acknowledgement with the log, and each event's watermark with the one that the log gives.
+It required that no request reaches the service after the one that counted for the same or a later event of its key, that the offsets and epochs of reads never go back, and that a read comes from the owner that `status` names.
+It also required that no plan's number is given twice, that a healthy status covers every key, and that two exports of a savepoint are equal. All that held. It first objected to seed 10102, since it had the size of the key space wrong.
+
+The older traps' controls and Kafka 3.9 were not run. All 82 sentences of [the list](../docs/promises.md) were compared with the frozen one, and are unchanged. The exception to PR32 that is noted beside it remains.
+
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
 Its processes were short of cores: the workers logged stalls throughout, and p99 was 1.8 s before any fault. The other suspect is [the search for monitors](bug-K18-parked-inside-synchronized.md) at every wait of a call, which `cda0e40` made cheaper.

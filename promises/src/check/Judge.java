@@ -137,7 +137,7 @@ public final class Judge {
         notes("never-calm").forEach(note -> fail("PR16 PR41", "three minutes " + note[2]));
         notes("kafka-stuck").forEach(note -> fail("PR16 PR18", note[2]));
         notes("idle-worker").forEach(note -> fail("PR54", "an active worker has no ranges: " + note[2]));
-        notes("savepoint-stuck").forEach(note -> fail("PR65", "neither complete nor failed after five minutes: " + note[2]));
+        notes("savepoint-stuck").forEach(note -> fail("PR65", "neither complete nor failed when the check stopped waiting: " + note[2]));
         notes("export-failed").forEach(note -> fail("PR19 PR63", "a complete savepoint cannot be exported: " + note[2]));
         notes("savepoint-failed").forEach(note -> count("savepoints that failed"));
         notes("fault").forEach(note -> count("faults"));

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.*;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 
 /** Arguments DIR SEED SECONDS [TRAP]: runs a cluster through storms of faults, one trap or the trials, and writes the record. */
@@ -23,7 +24,8 @@ public final class Run {
     Run(Path work, long seed, String trap) throws Exception {
         this.seed = seed;
         random = new Random(job.Rules.mix(seed, 3));
-        cluster = new Cluster(work, seed % 3 != 0, trap.startsWith("trials"));
+        boolean useS3 = seed % 3 != 0 || trap.equals("journal-lost-in-a-savepoint");
+        cluster = new Cluster(work, useS3, trap.startsWith("trials"), trap.equals("full-disks"));
         cluster.settings.addAll(List.of("cache-bytes=" + (seed % 2 == 0 ? "4MiB" : "12MiB"), "transfer-bytes-per-second=" + (seed % 2 == 0 ? "8MiB" : "4MiB")));
         if (seed % 4 != 1) {
             cluster.settings.addAll(List.of("snapshot-journal-bytes=" + (seed % 4 == 0 ? "1MiB" : "4MiB"), "snapshot-age=6s", "collection-interval=2s"));
@@ -68,6 +70,8 @@ public final class Run {
         if (trap.isEmpty()) {
             rescaleWithoutFaults();
             storms(seconds);
+        } else if (Losses.NAMES.contains(trap)) {
+            alive = new Losses(this).spring(trap);
         } else {
             alive = new Traps(this).spring(trap);
         }
@@ -308,6 +312,15 @@ public final class Run {
         clients.dump(Clients.outputsOf(cluster.job));
     }
 
+    /** Returns the id of a savepoint that is made from this one's export. */
+    private String exportAndImport(String id) {
+        Cluster.sh("set -e; export AWS_ACCESS_KEY_ID=k AWS_SECRET_ACCESS_KEY=k; cd %s; job=(--jar ledger.jar --param outputs=heir. --store '%s');"
+                + " %3$s savepoint export %4$s \"${job[@]}\" >disks/export.jsonl;"
+                + " %3$s savepoint import disks/export.jsonl \"${job[@]}\" --id imported --partitions %5$d --start exported --bootstrap %6$s",
+                cluster.work, cluster.store(), cluster.launcher, id, Clients.PARTITIONS, Cluster.BOOTSTRAP);
+        return "imported";
+    }
+
     /** Deletes the first job's own topics, and runs a second from one of its savepoints to the end of the input, under faults. */
     private void restore() throws Exception {
         if (clients.savepoints.isEmpty()) {
@@ -318,7 +331,11 @@ public final class Run {
         cluster.nodes().forEach(Node::kill);
         cluster.workers.forEach(Node::emptyDisk);
         clients.admin.deleteTopics(List.of("tidewater.main.journal", "tidewater.main.control", "tidewater.main.to.relay")).all().get();
-        cluster.savepoint = id;
+        cluster.savepoint = System.getenv("IMPORT") == null ? id : exportAndImport(id);
+        if (System.getenv("HEIR_PARTITIONS") != null) {
+            cluster.partitions = Integer.parseInt(System.getenv("HEIR_PARTITIONS"));
+            clients.admin.createTopics(Clients.OUTPUTS.stream().map(name -> new NewTopic("heir." + name, Clients.PARTITIONS, (short) 3).configs(Map.of("min.insync.replicas", "2"))).toList()).all().get();
+        }
         cluster.job = "heir";
         sleep(1000);
         clients.status = Clients.JSON.missingNode();
