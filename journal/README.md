@@ -328,6 +328,16 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TO8](bug-TO8-up-after-vouching.md). After `--same-fields`, `up` refused to replace a dead process
 - [TR1](bug-TR1-savepoint-holds-up-replace-journal.md). `replace-journal` waited for ever for a savepoint that needed the lost journal
 - [Y40](bug-Y40-too-many-hangs-change-what-is-late.md). After more than 256 hangs, the ranges of a partition differed on which events were late
+- [L40](bug-L40-timers-with-reserved-tags.md). A timer whose tag began with U+0001 or U+0002 never fired
+- [TC5](bug-TC5-state-expires-before-the-first-watermark.md). Before the first watermark, state that a processing-time timer wrote expired at once
+- [TC6](bug-TC6-an-upsert-goes-back-after-an-eviction.md). An upsert topic ended on a key's old value if the key left the cache in mid-commit
+- [TK10](bug-TK10-avro-resolutions.md). An upgrade of an Avro schema could change stored values
+- [TK13](bug-TK13-case-of-a-sealed-interface.md). A read by name left out which case of a sealed interface a value is
+- [TK14](bug-TK14-a-table-waits-for-a-stream.md). After two joins in a row, a third join's whole backlog was joined with nothing
+- [TK9](bug-TK9-a-pause-times-requests-out.md). A short pause of a worker made its open requests time out, and the job's fallback was committed
+- [TO10](bug-TO10-copy-of-an-input-that-grew-twice.md). After two growths, `copy-unread --key-order partitions` reordered a key's events
+- [TO9](bug-TO9-journal-lost-after-an-orderly-stop.md). A journal that was lost after an orderly stop cost all state
+- [X40](bug-X40-avro-and-protobuf-change-values.md). `AvroCodec` and `ProtobufCodec` wrote some values as other values
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
