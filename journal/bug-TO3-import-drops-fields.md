@@ -25,4 +25,4 @@ An export of an earlier build has no `writers`, so only its fields are checked: 
 `ImportedFieldsTest`. Run again on real processes, the misspelt and the renamed field were refused by the import, the revived field at the start, and a correct edit counted.
 
 ## Attacked
-Not yet by anybody else.
+A time to live could still change its clock, which is [TA1](bug-TA1-import-changes-a-clock.md).

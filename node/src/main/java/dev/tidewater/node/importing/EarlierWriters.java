@@ -49,6 +49,7 @@ final class EarlierWriters {
                 if (obstacle.isEmpty()) {
                     kept.add(place);
                 } else if (stage.keepsBytesOf(state)
+                        || changesClock(own, exported, place)
                         || abandoned.stream().anyMatch(name -> name.equals(state) || name.startsWith(state + "."))) {
                     throw refusal(obstacle.get());
                 }
@@ -61,6 +62,17 @@ final class EarlierWriters {
         }
         return Stream.concat(writers.stream().filter(writer -> !writer.equals(own)), Stream.of(own))
                 .toList();
+    }
+
+    /** A cell that is rebuilt still has the end that was exported. */
+    private static boolean changesClock(JobSchema own, List<JobSchema> exported, Place place) {
+        return Stream.concat(exported.stream(), Stream.of(own))
+                        .flatMap(writer -> statesOf(writer, place.stage()))
+                        .filter(state -> state.name().equals(place.state()) && !state.clock().isEmpty())
+                        .map(StateSchema::clock)
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     /** An import has no --same-fields, so what an earlier release did not describe is not held against it. */

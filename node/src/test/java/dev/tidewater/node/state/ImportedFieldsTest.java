@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.EventTime;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
@@ -193,6 +194,52 @@ class ImportedFieldsTest {
         String chain = "{\"next\":".repeat(120) + "null" + "}".repeat(120);
 
         assertThat(export(write(job, cell(chain)), job)).contains(chain);
+    }
+
+    @Test
+    void aTimeToLiveKeepsItsClock() throws IOException {
+        Job byEvents = expiring(Ttl.inEventTime(Duration.ofDays(1)));
+        String export = export(write(byEvents, cell("7,'expires':9")), byEvents);
+
+        assertThat(obstacle(byEvents, write(byEvents, export))).isEmpty();
+        assertThatThrownBy(() -> write(expiring(Ttl.inProcessingTime(Duration.ofDays(1))), export))
+                .hasMessageContaining("stored with ends in event time");
+    }
+
+    @Test
+    void laterCodeMustStillReadTheOlderFormatOfBytesThatWereKept() throws IOException {
+        Job first = keeping(new Versioned(1, Set.of()));
+        Job both = keeping(new Versioned(2, Set.of("count/1")));
+
+        Savepoint again = write(both, export(write(first, cell("7")), both));
+
+        assertThat(obstacle(both, again)).isEmpty();
+        assertThat(obstacle(keeping(new Versioned(2, Set.of())), again).orElseThrow())
+                .contains("stored as 'count/1'");
+    }
+
+    private record Versioned(int version, Set<String> olderFormats) implements Codec<Long> {
+        @Override
+        public byte[] encode(Long count) {
+            return new byte[] {(byte) version, count.byteValue()};
+        }
+
+        @Override
+        public Long decode(byte[] bytes, int offset, int length) {
+            return (long) bytes[offset + 1];
+        }
+
+        @Override
+        public String format() {
+            return "count/" + version;
+        }
+    }
+
+    private static Job expiring(Ttl ttl) {
+        return Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .eventTime(EventTime.<Long>of(millis -> millis, Duration.ZERO).lateTo("late"))
+                .expiring(new ValueSpec<>("bill", Codecs.LONG), ttl)
+                .process((_, _, _) -> {});
     }
 
     private static Job keeping(Codec<?> codec) {
