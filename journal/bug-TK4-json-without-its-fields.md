@@ -28,4 +28,4 @@ Where an `Object` is declared, a record may come back as a map. An output with s
 `JsonLossesTest`. Run again on real processes, the results had their fields, and the class with a hidden field blocked its range with nothing committed.
 
 ## Attacked
-Not yet by anybody else.
+Four losses passed the comparison, which is [TA3](bug-TA3-json-losses-that-passed.md).

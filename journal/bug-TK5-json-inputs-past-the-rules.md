@@ -24,4 +24,4 @@ until the field is boxed or has `@JsonSetter(nulls = Nulls.SKIP)`. The cost in s
 `JsonInputsTest`. Run again on real processes, each of the three became a dead letter, and the sound records behind them were counted.
 
 ## Attacked
-Not yet by anybody else.
+It refused two kinds of sound record, which is [TA2](bug-TA2-sound-json-inputs-refused.md).

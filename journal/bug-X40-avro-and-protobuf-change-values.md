@@ -23,4 +23,4 @@ A `double` in an Avro `float` is still rounded, and a `Utf8` or a `ByteString` t
 `BinaryLossesTest`.
 
 ## Attacked
-Not yet by anybody else.
+Three more losses passed, which is [TA4](bug-TA4-avro-losses-that-passed.md).

@@ -2,11 +2,13 @@ package dev.tidewater.codecs;
 
 import dev.tidewater.api.Codecs;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.generic.IndexedRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ record AvroLosses(GenericData model, boolean checksText) {
         } else if (type == Schema.Type.ARRAY && value instanceof Collection<?> elements) {
             elements.forEach(element -> requireNone(schema.getElementType(), element));
         } else if (type == Schema.Type.MAP && value instanceof Map<?, ?> entries) {
+            if (entries.keySet().stream().map(String::valueOf).distinct().count() < entries.size()) {
+                throw new IllegalArgumentException(
+                        "cannot write a map that has one key twice, as a String and as a Utf8; Avro reads keys as Utf8");
+            }
             entries.forEach((key, each) -> {
                 requireWholeText(key);
                 requireNone(schema.getValueType(), each);
@@ -35,6 +41,15 @@ record AvroLosses(GenericData model, boolean checksText) {
             requireExactly(number.intValue(), number, schema);
         } else if (type == Schema.Type.LONG && value instanceof Number number && !(number instanceof Long)) {
             requireExactly(number.longValue(), number, schema);
+        } else if (type == Schema.Type.FLOAT && value instanceof Number number && !(number instanceof Float)) {
+            requireNotRounded(number.floatValue(), number, schema);
+        } else if (type == Schema.Type.DOUBLE && value instanceof Number number && !(number instanceof Double)) {
+            requireNotRounded(number.doubleValue(), number, schema);
+        } else if (type == Schema.Type.FIXED
+                && value instanceof GenericFixed fixed
+                && fixed.bytes().length != schema.getFixedSize()) {
+            throw new IllegalArgumentException("cannot write %d bytes as a %s, which has %d"
+                    .formatted(fixed.bytes().length, schema.getFullName(), schema.getFixedSize()));
         } else if (type == Schema.Type.STRING) {
             requireWholeText(value);
         }
@@ -49,6 +64,17 @@ record AvroLosses(GenericData model, boolean checksText) {
     private static void requireExactly(long written, Number number, Schema schema) {
         if (!Double.isFinite(number.doubleValue())
                 || new BigDecimal(number.toString()).compareTo(BigDecimal.valueOf(written)) != 0) {
+            throw new IllegalArgumentException("cannot write " + number + " as an Avro " + schema.getName());
+        }
+    }
+
+    /** A fraction is expected to be rounded, but a whole number is not, and nothing may overflow. */
+    private static void requireNotRounded(double written, Number number, Schema schema) {
+        boolean isWhole = number instanceof Long || number instanceof Integer || number instanceof BigInteger;
+        boolean isChanged = Double.isFinite(written)
+                ? isWhole && new BigDecimal(written).compareTo(new BigDecimal(number.toString())) != 0
+                : Double.isFinite(number.doubleValue());
+        if (isChanged) {
             throw new IllegalArgumentException("cannot write " + number + " as an Avro " + schema.getName());
         }
     }

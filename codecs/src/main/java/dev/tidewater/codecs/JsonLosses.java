@@ -2,20 +2,30 @@ package dev.tidewater.codecs;
 
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +42,8 @@ final class JsonLosses {
     /** Empty for a class that is not written property by property. */
     private final Map<Class<?>, Optional<List<Field>>> fields = new ConcurrentHashMap<>();
 
+    private final Map<Field, Boolean> ordered = new ConcurrentHashMap<>();
+
     JsonLosses(ObjectMapper mapper) {
         this.mapper = mapper;
     }
@@ -45,11 +57,16 @@ final class JsonLosses {
         /** The objects that are being compared, to which a field may lead back. */
         private final IdentityHashMap<Object, Object> open = new IdentityHashMap<>(4);
 
+        /** Whether the field in hand is declared with a map whose order counts. */
+        private boolean keepsOrder;
+
         @SuppressWarnings("ReferenceEquality")
         @Nullable
         String lossIn(@Nullable Object written, @Nullable Object read) {
-            if (written == null || written == read) {
+            if (written == read) {
                 return null;
+            } else if (written == null) {
+                return isEmpty(Objects.requireNonNull(read)) ? null : " is null, and would not be";
             } else if (read == null) {
                 return isEmpty(written) ? null : " would be null";
             } else if (written instanceof Number number) {
@@ -68,7 +85,9 @@ final class JsonLosses {
         }
 
         private @Nullable String lossInParts(Object written, Object read) {
-            if (written instanceof Optional<?> one && read instanceof Optional<?> other) {
+            if (comparatorOf(written) != null && comparatorOf(read) == null && isSorted(read)) {
+                return " would lose its comparator";
+            } else if (written instanceof Optional<?> one && read instanceof Optional<?> other) {
                 return lossIn(one.orElse(null), other.orElse(null));
             } else if (written instanceof Collection<?> one && read instanceof Collection<?> other) {
                 return lossInElements(one, other);
@@ -93,7 +112,10 @@ final class JsonLosses {
                 return written.getClass() == Object.class || written.equals(read) ? null : " would be another value";
             }
             for (Field field : kept) {
+                boolean outerKeepsOrder = keepsOrder;
+                keepsOrder = ordered.computeIfAbsent(field, JsonLosses::hasOrderedMap);
                 String loss = lossIn(valueOf(field, written), valueOf(field, read));
+                keepsOrder = outerKeepsOrder;
                 if (loss != null) {
                     return "." + field.getName() + loss;
                 }
@@ -143,7 +165,12 @@ final class JsonLosses {
         private @Nullable String lossUnlessAmong(@Nullable Object written, Collection<?> read) {
             String loss = null;
             for (Object other : read) {
-                loss = lossIn(written, other);
+                // A set would not find it again.
+                boolean isRetyped = read instanceof Set<?>
+                        && (written instanceof Number || written instanceof Enum<?> || written instanceof UUID)
+                        && other != null
+                        && written.getClass() != other.getClass();
+                loss = isRetyped ? " would be of another class" : lossIn(written, other);
                 if (loss == null) {
                     break;
                 }
@@ -154,17 +181,22 @@ final class JsonLosses {
         private @Nullable String lossInEntries(Map<?, ?> written, Map<?, ?> read) {
             // A sorted map could not be asked for a key of another class.
             Map<?, ?> others = read instanceof HashMap<?, ?> ? read : new HashMap<>(read);
-            int filled = 0;
             for (Map.Entry<?, ?> entry : written.entrySet()) {
-                filled += entry.getValue() == null || isEmpty(entry.getValue()) ? 0 : 1;
-                String loss = others.containsKey(entry.getKey())
-                        ? lossIn(entry.getValue(), others.get(entry.getKey()))
-                        : null;
+                if (!others.containsKey(entry.getKey()) && entry.getValue() != null && !isEmpty(entry.getValue())) {
+                    return " would lack a key, or have it as another type";
+                }
+                String loss = lossIn(entry.getValue(), others.get(entry.getKey()));
                 if (loss != null) {
                     return "[]" + loss;
                 }
             }
-            return filled > others.size() ? " would have fewer entries" : null;
+            boolean isReordered = keepsOrder
+                    && written instanceof LinkedHashMap<?, ?>
+                    && written.size() == read.size()
+                    && !new ArrayList<Object>(written.keySet()).equals(new ArrayList<Object>(read.keySet()));
+            return isReordered
+                    ? " would be in the order of its keys, so declare it as a Map, or keep its entries in a List"
+                    : null;
         }
     }
 
@@ -193,6 +225,28 @@ final class JsonLosses {
         }
     }
 
+    private static boolean hasOrderedMap(Field field) {
+        String declared = field.getGenericType().getTypeName();
+        return declared.contains("java.util.LinkedHashMap") || declared.contains("java.util.SequencedMap");
+    }
+
+    private static boolean isSorted(Object value) {
+        return value instanceof SortedSet<?> || value instanceof SortedMap<?, ?> || value instanceof PriorityQueue<?>;
+    }
+
+    /** Null for the natural order too. */
+    private static @Nullable Comparator<?> comparatorOf(Object value) {
+        Comparator<?> comparator = null;
+        if (value instanceof SortedSet<?> set) {
+            comparator = set.comparator();
+        } else if (value instanceof SortedMap<?, ?> map) {
+            comparator = map.comparator();
+        } else if (value instanceof PriorityQueue<?> queue) {
+            comparator = queue.comparator();
+        }
+        return Comparator.naturalOrder().equals(comparator) ? null : comparator;
+    }
+
     private static boolean isOfJava(Object value) {
         return value.getClass().getName().startsWith("java.");
     }
@@ -203,6 +257,8 @@ final class JsonLosses {
                 || (value instanceof Map<?, ?> entries && entries.isEmpty())
                 || (value instanceof Optional<?> optional && optional.isEmpty())
                 || (value.getClass().isArray() && Array.getLength(value) == 0)
+                || (value instanceof JsonNode node && node.isNull())
+                || (value instanceof AtomicReference<?> reference && reference.get() == null)
                 || "".equals(value);
     }
 

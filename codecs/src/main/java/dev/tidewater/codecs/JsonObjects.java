@@ -1,5 +1,7 @@
 package dev.tidewater.codecs;
 
+import java.util.Arrays;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -14,7 +16,9 @@ import com.fasterxml.jackson.databind.deser.CreatorProperty;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -29,6 +33,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonObjects extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
+
+    private static final ClassValue<Long> FIELD_COUNTS = new ClassValue<>() {
+        @Override
+        protected Long computeValue(Class<?> type) {
+            long own = Arrays.stream(type.getDeclaredFields())
+                    .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                    .count();
+            return own + (type.getSuperclass() == null ? 0 : get(type.getSuperclass()));
+        }
+    };
 
     private final transient Set<String> hidden;
 
@@ -45,6 +59,7 @@ final class JsonObjects extends DelegatingDeserializer {
             return plain;
         }
         Set<String> hidden = JsonMembers.keptFields(bean, config).stream()
+                .filter(field -> !isClassesOwn(field, bean))
                 .map(AnnotatedField::getName)
                 .filter(name -> bean.findAnySetterAccessor() == null)
                 .filter(name -> bean.findProperties().stream()
@@ -53,7 +68,7 @@ final class JsonObjects extends DelegatingDeserializer {
         boolean needsChecks = !hidden.isEmpty();
         for (Iterator<SettableBeanProperty> all = properties.properties(); all.hasNext(); ) {
             SettableBeanProperty property = all.next();
-            needsChecks |= mustBeGiven(property, config)
+            needsChecks |= mustBeGiven(property, properties, config)
                     || !property.findAliases(config).isEmpty();
         }
         return needsChecks ? new JsonObjects(plain, hidden) : plain;
@@ -93,19 +108,49 @@ final class JsonObjects extends DelegatingDeserializer {
         }
         for (Iterator<SettableBeanProperty> all = bean.properties(); all.hasNext(); ) {
             SettableBeanProperty property = all.next();
-            if (mustBeGiven(property, context.getConfig()) && !filled.contains(property.getName())) {
+            if (mustBeGiven(property, bean, context.getConfig()) && !filled.contains(property.getName())) {
                 context.reportInputMismatch(this, "the primitive field '%s' is missing", property.getName());
             }
         }
     }
 
-    private static boolean mustBeGiven(SettableBeanProperty property, DeserializationConfig config) {
+    /** As a cached hash is. A sender must not be able to block a range by using its name. */
+    private static boolean isClassesOwn(AnnotatedField field, BeanDescription bean) {
+        return Modifier.isPrivate(field.getModifiers())
+                && !bean.findProperties().isEmpty()
+                && bean.findMethod(field.getName(), new Class<?>[0]) == null;
+    }
+
+    /** Jackson counts any field behind a getter as a property, although the class may work it out from others. */
+    private static boolean mayBeDerived(SettableBeanProperty property, BeanDeserializerBase bean) {
+        if (property.getMember() instanceof AnnotatedMethod) {
+            return hasSecondSetter(bean);
+        }
+        if (!(property.getMember() instanceof AnnotatedField field) || field.hasAnnotation(JsonProperty.class)) {
+            return false;
+        }
+        boolean hasCreator = bean.getValueInstantiator().canCreateFromObjectWith();
+        boolean hasSetter = false;
+        for (Iterator<SettableBeanProperty> all = bean.properties(); all.hasNext(); ) {
+            hasSetter |= all.next().getMember() instanceof AnnotatedMethod;
+        }
+        return field.isPublic() ? hasCreator && Modifier.isFinal(field.getModifiers()) : hasCreator || hasSetter;
+    }
+
+    /** Whether it has more setters than fields, so that two must be ways to give one value. */
+    private static boolean hasSecondSetter(BeanDeserializerBase bean) {
+        return bean.getPropertyCount() > FIELD_COUNTS.get(bean.getValueInstantiator().getValueClass());
+    }
+
+    private static boolean mustBeGiven(
+            SettableBeanProperty property, BeanDeserializerBase bean, DeserializationConfig config) {
         Nulls nulls = property.getMetadata().getValueNulls();
         return property.getType().isPrimitive()
                 && !(property instanceof CreatorProperty)
                 && config.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
                 && nulls != Nulls.SKIP
-                && nulls != Nulls.AS_EMPTY;
+                && nulls != Nulls.AS_EMPTY
+                && !mayBeDerived(property, bean);
     }
 
     /** Notes the names that pass, for those of the open objects that have asked. It begins inside an object. */

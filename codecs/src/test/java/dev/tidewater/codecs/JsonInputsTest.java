@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -168,6 +170,60 @@ class JsonInputsTest {
         assertBad(Renamed.class, "{'kwh':null}");
         assertBad(Renamed.class, "{'note':'','kwh':1,'energy':1}");
         assertBad(Renamed.class, "{'kwh':1,'energy':2,'note':''}");
+    }
+
+    static final class Derived {
+        private final long wh;
+        private int hash;
+
+        @JsonCreator
+        Derived(@JsonProperty("kwh") long kwh) {
+            wh = kwh * 1000;
+        }
+
+        public long getWh() {
+            return wh;
+        }
+
+        int cachedHash() {
+            return hash;
+        }
+    }
+
+    static final class EitherUnit {
+        long total;
+
+        public void setWh(long wh) {
+            total = wh;
+        }
+
+        public void setKwh(long kwh) {
+            total = kwh * 1000;
+        }
+    }
+
+    static final class OnlyGetters {
+        private long wh;
+        private long time;
+
+        public long getWh() {
+            return wh;
+        }
+
+        long time() {
+            return time;
+        }
+    }
+
+    @Test
+    void whatAClassWorksOutForItselfIsNoneOfTheSendersBusiness() {
+        assertThat(read(Derived.class, "{'kwh':2}").getWh()).isEqualTo(2000);
+        assertThat(read(Derived.class, "{'kwh':2,'hash':7}").cachedHash()).isZero();
+        assertThat(read(EitherUnit.class, "{'kwh':2}").total).isEqualTo(2000);
+        assertBad(Derived.class, "{}");
+        assertBad(OnlyGetters.class, "{}");
+        assertThatThrownBy(() -> read(OnlyGetters.class, "{'wh':1,'time':2}").time())
+                .isInstanceOf(IllegalStateException.class);
     }
 
     private static <T> T read(Class<T> type, String json) {

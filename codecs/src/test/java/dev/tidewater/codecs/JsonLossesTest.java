@@ -13,9 +13,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -146,7 +149,7 @@ class JsonLossesTest {
     @Test
     void anotherFormOfTheSameValueIsNoLossAndItsBytesAreJacksons() throws Exception {
         Sound sound = new Sound();
-        sound.any = Map.of("a", 5L, "b", 1.1f, "c", new UUID(1, 2), "d", new Charge(1), "e", Map.of(1, Double.NaN));
+        sound.any = Map.of("a", 5L, "b", 1.1f, "c", new UUID(1, 2), "d", new Charge(1), "e", Map.of("n", Double.NaN));
         sound.meters = IntStream.range(0, 100)
                 .mapToObj(wh -> {
                     Base meter = new Base();
@@ -171,6 +174,32 @@ class JsonLossesTest {
     void whatAnEarlierBuildStoredIsStillRead() {
         assertThat(CodecChecks.decode(JsonCodec.of(Hidden.class), "{}".getBytes(UTF_8)))
                 .isNotNull();
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    static final class Account {
+        public Long freeUnits = 100L;
+    }
+
+    @Test
+    void anOrderAKeysTypeAndANullAreLossesToo() {
+        record Peaks(TreeSet<Long> top) {}
+        record Recent(LinkedHashMap<String, Long> byArrival) {}
+        record Unordered(Map<String, Long> any) {}
+        LinkedHashMap<String, Long> backwards = new LinkedHashMap<>(Map.of("b", 1L));
+        backwards.put("a", 2L);
+        Account usedUp = new Account();
+        usedUp.freeUnits = null;
+
+        assertRefused(Peaks.class, new Peaks(new TreeSet<>(Comparator.reverseOrder())), "its comparator");
+        assertRefused(Recent.class, new Recent(backwards), "order of its keys");
+        assertRefused(Map.class, Map.of(7L, 1), "as another type");
+        assertRefused(Set.class, Set.of(7L), "of another class");
+        assertRefused(Account.class, usedUp, ".freeUnits is null");
+        assertThat(JsonCodec.of(Unordered.class).encode(new Unordered(backwards)))
+                .isNotEmpty();
+        assertThat(JsonCodec.of(Peaks.class).encode(new Peaks(new TreeSet<>(Set.of(1L)))))
+                .isNotEmpty();
     }
 
     /** Not as a bad record, since the fault is the job's. */

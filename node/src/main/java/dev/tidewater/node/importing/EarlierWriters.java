@@ -68,7 +68,8 @@ final class EarlierWriters {
     private static boolean changesClock(JobSchema own, List<JobSchema> exported, Place place) {
         return Stream.concat(exported.stream(), Stream.of(own))
                         .flatMap(writer -> statesOf(writer, place.stage()))
-                        .filter(state -> state.name().equals(place.state()) && !state.clock().isEmpty())
+                        .filter(state -> state.name().equals(place.state())
+                                && !state.clock().isEmpty())
                         .map(StateSchema::clock)
                         .distinct()
                         .count()

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.EventTime;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;

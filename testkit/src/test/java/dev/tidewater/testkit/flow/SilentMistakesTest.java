@@ -242,7 +242,7 @@ class SilentMistakesTest {
         Set<Tags> tags = new LinkedHashSet<>(List.of(new Tags(Set.of("c")), new Tags(backwards)));
 
         byte[] json = JsonCodec.of(Nested.class)
-                .encode(new Nested(List.of(tags), backwards, new TreeSet<>(backwards).descendingSet()));
+                .encodeOutput(new Nested(List.of(tags), backwards, new TreeSet<>(backwards).descendingSet()));
 
         assertThat(new String(json, StandardCharsets.UTF_8).replace('"', '\''))
                 .isEqualTo("{'all':[[{'names':['a','b']},{'names':['c']}]],'recent':['b','a'],'down':['b','a']}");
