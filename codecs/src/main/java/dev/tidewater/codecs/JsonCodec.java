@@ -93,8 +93,10 @@ public final class JsonCodec<T> implements Codec<T> {
         return "json";
     }
 
+    /** Refuses a type whose properties have no fixed order, before a job that has it as a key starts. */
     @Override
     public String keyFormat() {
+        JsonFields.requireFixedOrder(type, mapper);
         return sortsSets ? format() + "/sorted-sets" : format();
     }
 

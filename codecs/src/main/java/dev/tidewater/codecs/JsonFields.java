@@ -1,11 +1,14 @@
 package dev.tidewater.codecs;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonArrayFormatVisitor;
 import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonBooleanFormatVisitor;
 import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonFormatVisitorWrapper;
@@ -16,7 +19,9 @@ import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonObjectFormatVisitor
 import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonStringFormatVisitor;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,6 +47,43 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
             return shapeOf(each, mapper);
         });
         return found.get();
+    }
+
+    /** Throws {@link IllegalArgumentException} if another process could write the same key with its properties in another order. */
+    static void requireFixedOrder(Class<?> type, ObjectMapper mapper) {
+        String unused = Shape.describe(mapper.constructType(type), each -> {
+            Shape<JavaType> shape = shapeOf(each, mapper);
+            List<String> loose = shape.label().equals("object") ? looseProperties(each, mapper) : List.of();
+            if (loose.size() > 1) {
+                throw new IllegalArgumentException(
+                        "%s cannot be part of a key in JSON, since Java lists the getters of %s in no fixed order. Give it a @JsonPropertyOrder of all its properties. If keys are stored already, the refusal of an upgrade shows their order"
+                                .formatted(each.getRawClass().getName(), loose));
+            }
+            return shape;
+        });
+    }
+
+    /** Those that have no field, and that nothing else puts in order. */
+    private static List<String> looseProperties(JavaType type, ObjectMapper mapper) {
+        SerializationConfig config = mapper.getSerializationConfig();
+        BeanDescription bean = config.introspect(type);
+        AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+        Boolean sorts = annotations.findSerializationSortAlphabetically(bean.getClassInfo());
+        if (sorts == null ? config.shouldSortPropertiesAlphabetically() : sorts) {
+            return List.of();
+        }
+        String[] order = annotations.findSerializationPropertyOrder(bean.getClassInfo());
+        Set<String> placed = new HashSet<>(order == null ? List.of() : List.of(order));
+        bean.getClassInfo().fields().forEach(field -> placed.add(field.getName()));
+        return bean.findProperties().stream()
+                .filter(property -> property.couldSerialize()
+                        && !property.hasConstructorParameter()
+                        && !property.getMetadata().hasIndex()
+                        && !placed.contains(property.getName())
+                        && !placed.contains(property.getInternalName()))
+                .map(BeanPropertyDefinition::getName)
+                .sorted()
+                .toList();
     }
 
     private static Shape<JavaType> shapeOf(JavaType type, ObjectMapper mapper) {

@@ -1,20 +1,29 @@
 package dev.tidewater.codecs;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.deser.std.EnumDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules for an input that a parser alone cannot keep. Jackson sets some tokens aside and reads them later by a parser of its
@@ -35,15 +44,16 @@ final class JsonInputs extends BeanDeserializerModifier {
             Number.class);
 
     private final boolean onlyFinite;
+    private final boolean indexesEnums;
 
-    private JsonInputs(boolean onlyFinite) {
-        this.onlyFinite = onlyFinite;
+    private JsonInputs(ObjectMapper mapper) {
+        this.onlyFinite = onlyFinite(mapper);
+        this.indexesEnums = mapper.isEnabled(SerializationFeature.WRITE_ENUMS_USING_INDEX);
     }
 
     static ObjectMapper checkedIn(ObjectMapper mapper) {
         return JsonMembers.copyOf(mapper)
-                .registerModule(
-                        new SimpleModule("checked inputs").setDeserializerModifier(new JsonInputs(onlyFinite(mapper))));
+                .registerModule(new SimpleModule("checked inputs").setDeserializerModifier(new JsonInputs(mapper)));
     }
 
     static boolean onlyFinite(ObjectMapper mapper) {
@@ -62,6 +72,53 @@ final class JsonInputs extends BeanDeserializerModifier {
     public JsonDeserializer<?> modifyArrayDeserializer(
             DeserializationConfig config, ArrayType type, BeanDescription bean, JsonDeserializer<?> plain) {
         return NUMBERS.contains(type.getRawClass()) ? new Numbers(plain, onlyFinite) : plain;
+    }
+
+    @Override
+    public JsonDeserializer<?> modifyEnumDeserializer(
+            DeserializationConfig config, JavaType type, BeanDescription bean, JsonDeserializer<?> plain) {
+        boolean hasNames = plain instanceof EnumDeserializer
+                && !indexesEnums
+                && !config.isEnabled(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+                && bean.findJsonValueAccessor() == null
+                && !isNumeric(bean.findExpectedFormat());
+        return hasNames ? new Constants(plain) : plain;
+    }
+
+    private static boolean isNumeric(JsonFormat.@Nullable Value format) {
+        return format != null && (format.getShape().isNumeric() || format.getShape() == JsonFormat.Shape.ARRAY);
+    }
+
+    /** Jackson takes a number for a constant's place in its enum, which a sender does not know. */
+    private static final class Constants extends DelegatingDeserializer {
+        private static final long serialVersionUID = 1;
+
+        Constants(JsonDeserializer<?> plain) {
+            super(plain);
+        }
+
+        @Override
+        protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> plain) {
+            return new Constants(plain);
+        }
+
+        @Override
+        public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty property)
+                throws JsonMappingException {
+            JsonDeserializer<?> checking = super.createContextual(context, property);
+            return isNumeric(findFormatOverrides(context, property, handledType()))
+                    ? checking.getDelegatee()
+                    : checking;
+        }
+
+        @Override
+        public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            if (parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+                context.reportInputMismatch(
+                        this, "a number is not a %s", handledType().getSimpleName());
+            }
+            return super.deserialize(parser, context);
+        }
     }
 
     private static final class Numbers extends DelegatingDeserializer {

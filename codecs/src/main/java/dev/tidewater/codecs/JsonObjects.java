@@ -1,6 +1,5 @@
 package dev.tidewater.codecs;
 
-import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
@@ -20,6 +19,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import java.io.IOException;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -139,7 +139,8 @@ final class JsonObjects extends DelegatingDeserializer {
 
     /** Whether it has more setters than fields, so that two must be ways to give one value. */
     private static boolean hasSecondSetter(BeanDeserializerBase bean) {
-        return bean.getPropertyCount() > FIELD_COUNTS.get(bean.getValueInstantiator().getValueClass());
+        return bean.getPropertyCount()
+                > FIELD_COUNTS.get(bean.getValueInstantiator().getValueClass());
     }
 
     private static boolean mustBeGiven(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.api.BadRecordException;
@@ -127,6 +128,31 @@ class JsonCodecTest {
                 .isInstanceOf(BadRecordException.class);
         assertThatThrownBy(() -> codec.encode(new Order(5, List.of(new Line("x".repeat(20_000_001), 1)), Map.of())))
                 .isInstanceOf(BadRecordException.class);
+    }
+
+    record Slot(int hour) {
+        public boolean isPeak() {
+            return hour > 16;
+        }
+
+        public boolean isNight() {
+            return hour < 6;
+        }
+    }
+
+    @JsonPropertyOrder({"hour", "peak", "night"})
+    interface InOrder {}
+
+    @Test
+    void aKeysGettersMustHaveAnOrder() {
+        record Key(String site, List<Slot> slots) {}
+        ObjectMapper ordering =
+                JsonCodec.mapper().addMixIn(Slot.class, InOrder.class).build();
+
+        assertThatThrownBy(() -> JsonCodec.of(Key.class).keyFormat()).hasMessageContaining("[night, peak]");
+        assertThat(JsonCodec.of(Key.class, ordering).keyFormat()).isEqualTo("json");
+        assertThat(JsonCodec.of(Key.class).encode(new Key("a", List.of(new Slot(1)))))
+                .isNotEmpty();
     }
 
     @Test

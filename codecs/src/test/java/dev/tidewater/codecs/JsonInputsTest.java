@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -17,6 +18,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.tidewater.api.BadRecordException;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,6 +226,24 @@ class JsonInputsTest {
         assertBad(OnlyGetters.class, "{}");
         assertThatThrownBy(() -> read(OnlyGetters.class, "{'wh':1,'time':2}").time())
                 .isInstanceOf(IllegalStateException.class);
+    }
+
+    enum Tariff {
+        DAY,
+        NIGHT
+    }
+
+    @Test
+    void aNumberIsAnEnumsConstantOnlyWhereItIsWrittenAsOne() {
+        record Use(
+                Tariff tariff,
+                EnumSet<Tariff> all,
+                @JsonFormat(shape = JsonFormat.Shape.NUMBER) Tariff coded) {}
+
+        assertThat(read(Use.class, "{'tariff':'DAY','all':['NIGHT'],'coded':1}"))
+                .isEqualTo(new Use(Tariff.DAY, EnumSet.of(Tariff.NIGHT), Tariff.NIGHT));
+        assertBad(Use.class, "{'tariff':1}");
+        assertBad(Use.class, "{'all':[1]}");
     }
 
     private static <T> T read(Class<T> type, String json) {
