@@ -36,7 +36,7 @@ The first two parts cost one field in checkpoints and in sections, which is empt
 It does not cover:
 - A meaning that comes from outside the codec. In run A a codec scales its numbers by a setting that it reads while it runs, and the operator changes that setting. In run B the operator does not. The jars, the objects at the start and the stored bytes are the same,
   so nothing that is compared at an upgrade can differ. The same holds for a mutable object that the codec holds, for annotations that a library reads, and for a function that takes the same number for another unit. The first two could be hashed in part, but caches and random seeds would then refuse sound code.
-- A state that an earlier release kept undeclared under a name such as `a.x-others`, beside a declared `a.x`, and that is declared with another type later. Four such endings are those of states that operators have gained, which must pass. Only the trial checks it.
+- A state that an earlier release kept undeclared under the very name that an operator has gained, beside a declared one that is named as that operator's own, such as `a.left-others` beside `a.left`. Only the trial checks it. Other names with such an ending, as `a.x-others`, no longer pass.
 
 ## Test
 `RecordUpgradeTest.aFieldOfUndeclaredStateIsNotErasedByAnUpgrade`, `UndeclaredStateTest` and `FieldChangesTest.aHandWrittenCodecThatWouldEraseWhatIsStoredIsRefusedUnlessItNamesTheOldFormat`. The first was an expected failure before the fix.

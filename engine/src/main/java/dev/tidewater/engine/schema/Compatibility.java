@@ -18,6 +18,7 @@ public final class Compatibility {
     public static Optional<String> ofState(JobSchema reader, List<JobSchema> writers) {
         return ofDecoding(reader, writers)
                 .or(() -> first(writers.stream().map(writer -> revival(reader, writer))))
+                .or(() -> first(writers.stream().map(writer -> unaskedLoss(reader, writer, writers))))
                 .or(() -> LostFields.obstacle(reader, writers));
     }
 
@@ -76,6 +77,28 @@ public final class Compatibility {
                         .map(
                                 "declares the state '%s', which was given up with --abandon-state, so that its stored values are out of date; give the state or its operator a new name"
                                         ::formatted));
+    }
+
+    /**
+     * An abandoned name stays with all later code, and stands for every stage. If code that had the name still declared the state,
+     * the operator did not mean that one.
+     */
+    private static Optional<String> unaskedLoss(JobSchema reader, JobSchema writer, List<JobSchema> writers) {
+        return ofEachStage(
+                reader,
+                writer,
+                (now, then) -> then.states().stream()
+                        .map(StateSchema::name)
+                        .filter(name -> writer.abandoned().contains(name)
+                                && !reader.declares(now.name(), name)
+                                && !reader.abandoned().contains(now.name() + ":" + name)
+                                && writers.stream()
+                                        .noneMatch(other ->
+                                                other.abandoned().contains(name) && !other.declares(now.name(), name)))
+                        .findFirst()
+                        .map(name ->
+                                "does not declare the state '%s', which it kept when that name was given up before; list it in keeping(...), or drop it too by adding --abandon-state %s:%s"
+                                        .formatted(name, now.name(), name)));
     }
 
     private static Optional<String> ofEachStage(

@@ -2,8 +2,8 @@ package dev.tidewater.engine.schema;
 
 import dev.tidewater.engine.schema.JobSchema.StageSchema;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -12,9 +12,14 @@ import java.util.stream.Stream;
  * The build that was at work needs no comparison. For any other an operator must vouch.
  */
 public final class EarlierRelease {
-    /** The states that operators have gained since, which are named {@code operator.part}. */
-    private static final Pattern GAINED =
-            Pattern.compile(".+\\.(held-changes|waiting-sorted|[^.]+-others|[^.]+-progress)");
+    /** The states that operators have gained since, each by the one that its operator always had. They are named {@code operator.part}. */
+    private static final Map<String, String> GAINED = Map.of(
+            "held-changes", "row",
+            "waiting-sorted", "waiting",
+            "left-others", "left",
+            "left-progress", "left",
+            "right-others", "right",
+            "right-progress", "right");
 
     private EarlierRelease() {}
 
@@ -53,11 +58,12 @@ public final class EarlierRelease {
     /** An operator gains a state from a release without anybody's word. */
     private static boolean mayHaveBeenUndeclared(String state, int index, List<JobSchema> writers) {
         String operator = state.substring(0, state.lastIndexOf('.') + 1);
-        boolean mayBeGained = GAINED.matcher(state).matches();
+        String companion = operator.isEmpty() ? null : GAINED.get(state.substring(operator.length()));
         return isAmong(writers)
                 && writers.stream()
                         .flatMap(writer -> namesOf(writer.stages().get(index)))
-                        .noneMatch(name -> name.equals(state) || (mayBeGained && name.startsWith(operator)));
+                        .noneMatch(
+                                name -> name.equals(state) || (companion != null && name.equals(operator + companion)));
     }
 
     private static boolean hasUnknownSides(StageSchema stage, int index, List<JobSchema> writers) {

@@ -304,6 +304,13 @@ public record JobSchema(
                 .anyMatch(stage -> stage.name().equals(name) && stage.wiring().contains(", with event time"));
     }
 
+    boolean declares(String stageName, String state) {
+        return stages.stream()
+                .filter(stage -> stage.name().equals(stageName))
+                .flatMap(stage -> stage.states().stream())
+                .anyMatch(declared -> declared.name().equals(state));
+    }
+
     private boolean hasTimersIn(String name) {
         return stages.stream()
                 .anyMatch(stage -> stage.name().equals(name) && stage.wiring().endsWith(WITH_TIMERS));

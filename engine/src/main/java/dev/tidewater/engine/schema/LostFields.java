@@ -60,6 +60,14 @@ final class LostFields {
                             "its stage %s lacks the stored field %s, and would erase it; put it back as it was, or give its values up with --abandon-state %s"
                                     .formatted(loss.stage(), loss.name(), loss.name()));
                 }
+                // The name stays with all later code, but this writer shows that it was given for another stage.
+                String inStage = loss.stage() + ":" + loss.name();
+                if (writer.abandoned().contains(loss.name())
+                        && !reader.abandoned().contains(inStage)) {
+                    return Optional.of(
+                            "its stage %s lacks the stored field %s, which it kept when that name was given up before; put it back as it was, or give it up too by adding --abandon-state %s"
+                                    .formatted(loss.stage(), loss.name(), inStage));
+                }
             }
             for (Loss loss : between(writer, reader)) {
                 if (writer.abandoned().contains(loss.name()) || wasGivenUpByAnotherPath(loss, writer, writers)) {

@@ -192,7 +192,8 @@ public final class UndeclaredStates {
                         List.of(new StageSchema(
                                 stage, "", "", Optional.empty(), List.of(JobSchema.describe(spec)), "", "")),
                         code.schema().abandoned().stream()
-                                .filter(name -> name.startsWith(spec.name() + "."))
+                                .filter(name -> name.startsWith(spec.name() + ".")
+                                        || name.startsWith(stage + ":" + spec.name() + "."))
                                 .toList(),
                         true)
                 .withPrints(CodecPrint.allIn(stage, spec));

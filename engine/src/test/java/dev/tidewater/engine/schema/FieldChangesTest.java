@@ -414,11 +414,64 @@ class FieldChangesTest {
         Provenance saved = restored(ofEarlierBuild(counters("a.x")));
 
         assertThat(refusalBy(saved, "new", counters("a.x", "a.y"))).contains("--same-fields a.y");
+        for (String name : List.of("a.x-others", "a.x-progress", "a.held-changes", "a.waiting-sorted")) {
+            assertThat(refusalBy(saved, "new", counters("a.x", name))).contains("--same-fields " + name);
+        }
         assertThat(refusalBy(
-                        saved,
+                        restored(ofEarlierBuild(counters("a.left", "a.row", "a.waiting"))),
                         "new",
-                        counters("a.x", "a.x-others", "a.x-progress", "a.held-changes", "a.waiting-sorted")))
+                        counters(
+                                "a.left",
+                                "a.row",
+                                "a.waiting",
+                                "a.left-others",
+                                "a.left-progress",
+                                "a.held-changes",
+                                "a.waiting-sorted")))
                 .isEmpty();
+    }
+
+    @Test
+    void aNameThatWasGivenUpInOneStageDoesNotDropAnotherStagesStateLater() {
+        StateSpec[] count = {new ValueSpec<>("n", Codecs.LONG)};
+        StateSpec[] none = {};
+        JobSchema both = twoStages(count, count);
+        JobSchema second = twoStages(none, count, "n");
+        JobSchema neither = twoStages(none, none, "n");
+
+        assertThat(refusalBy(restored(both), "new", second)).isEmpty();
+        assertThat(refusalBy(restored(both, second), "new", neither)).contains("--abandon-state two:n");
+        assertThat(refusalBy(restored(both, second), "new", twoStages(none, none, "n", "two:n")))
+                .isEmpty();
+        assertThat(refusalBy(restored(both, second, neither), "new", neither)).isEmpty();
+    }
+
+    @Test
+    void norItsField() {
+        record Whole(long events, long cents) {}
+        record Less(long events) {}
+        StateSpec[] whole = {new ValueSpec<>("n", Codecs.record(Whole.class))};
+        StateSpec[] less = {new ValueSpec<>("n", Codecs.record(Less.class))};
+        JobSchema both = twoStages(whole, whole);
+        JobSchema second = twoStages(less, whole, "n.cents");
+        JobSchema neither = twoStages(less, less, "n.cents");
+
+        assertThat(refusalBy(restored(both), "new", second)).isEmpty();
+        assertThat(refusalBy(restored(both, second), "new", neither)).contains("--abandon-state two:n.cents");
+        assertThat(refusalBy(restored(both, second), "new", twoStages(less, less, "n.cents", "two:n.cents")))
+                .isEmpty();
+        assertThat(refusalBy(restored(both, second, neither), "new", neither)).isEmpty();
+    }
+
+    private static JobSchema twoStages(StateSpec[] first, StateSpec[] second, String... abandoned) {
+        return schemaOf(
+                Job.reading("one", Codecs.STRING, Codecs.BYTES)
+                        .keeping(first)
+                        .process((_, _, _) -> {})
+                        .then(Job.reading("two", Codecs.STRING, Codecs.BYTES)
+                                .keeping(second)
+                                .process((_, _, _) -> {})),
+                abandoned);
     }
 
     private static JobSchema counters(String... names) {
