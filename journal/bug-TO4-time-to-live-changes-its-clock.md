@@ -16,3 +16,6 @@ The schema notes the clock of each state that expires. An upgrade or a start fro
 
 ## Test
 `CompatibilityTest.aTimeToLiveMayChangeItsLengthButNotItsClock` has a value, a list and a map, in both directions, and fails without the fix. The tester's case was run again, and the new worker was refused.
+
+## Attacked
+A job whose workers were moved to this build before its controllers had no clock noted, which is [TA5](bug-TA5-clock-that-was-never-noted.md).

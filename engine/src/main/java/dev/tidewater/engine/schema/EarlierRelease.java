@@ -50,6 +50,30 @@ public final class EarlierRelease {
         return Optional.empty();
     }
 
+    /** Why changed code must not follow a running job's writers, if none of them has noted the clock of a state that expires. */
+    public static Optional<String> obstacleToClocks(JobSchema reader, List<JobSchema> writers) {
+        for (int i = 0; i < reader.stages().size(); i++) {
+            int index = i;
+            StageSchema stage = reader.stages().get(i);
+            for (JobSchema.StateSchema state : stage.states()) {
+                List<String> clocks = writers.stream()
+                        .flatMap(writer -> writer.stages().get(index).states().stream())
+                        .filter(stored -> stored.name().equals(state.name()))
+                        .map(JobSchema.StateSchema::clock)
+                        .toList();
+                boolean isUnknown = !clocks.isEmpty() && clocks.stream().allMatch(String::isEmpty);
+                if (isUnknown
+                        && !state.clock().isEmpty()
+                        && !reader.sameFields().contains(state.name())) {
+                    return Optional.of(
+                            "its stage %s has the state '%s' expire in %s, and an earlier build did not record its clock. If that is as it was, give --same-fields %s"
+                                    .formatted(stage.name(), state.name(), state.clock(), state.name()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Whether some keys may have undeclared state of which their range has no note. */
     public static boolean isAmong(List<JobSchema> writers) {
         return writers.stream().anyMatch(writer -> !writer.namesLostFields());

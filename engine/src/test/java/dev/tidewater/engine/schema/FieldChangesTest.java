@@ -10,6 +10,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.RecordFormat;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.cell.CellNames;
@@ -461,6 +462,32 @@ class FieldChangesTest {
         assertThat(refusalBy(restored(both, second), "new", twoStages(less, less, "n.cents", "two:n.cents")))
                 .isEmpty();
         assertThat(refusalBy(restored(both, second, neither), "new", neither)).isEmpty();
+    }
+
+    @Test
+    void changedCodeIsVouchedForIfARunningJobHasNotNotedAStatesClock() {
+        JobSchema unnoted = counters("n.ttl");
+        JobSchema.StageSchema stage = unnoted.stages().getFirst();
+        JobSchema noted = new JobSchema(
+                List.of(new JobSchema.StageSchema(
+                        stage.name(),
+                        stage.wiring(),
+                        stage.keyFormat(),
+                        stage.records(),
+                        List.of(stage.states().getFirst().expiringIn(Timer.Domain.PROCESSING_TIME)),
+                        "",
+                        "")),
+                List.of(),
+                true);
+        Provenance running = restored().with(new Code("old", unnoted, List.of()));
+
+        assertThat(refusalBy(running, "new", noted)).contains("--same-fields n.ttl");
+        assertThat(refusalBy(running, "new", noted.withSameFields(List.of("n.ttl"))))
+                .isEmpty();
+        assertThat(refusalBy(running, "old", noted)).isEmpty();
+        assertThat(refusalBy(running.with(new Code("old", noted, List.of())), "new", noted))
+                .isEmpty();
+        assertThat(refusalBy(restored(unnoted), "new", noted)).isEmpty();
     }
 
     private static JobSchema twoStages(StateSpec[] first, StateSpec[] second, String... abandoned) {

@@ -60,6 +60,7 @@ public record Provenance(
         return isLatest(code)
                 ? obstacle
                 : obstacle.or(() -> EarlierRelease.obstacleToChanged(code.schema(), writers))
+                        .or(() -> latestBuild.flatMap(_ -> EarlierRelease.obstacleToClocks(code.schema(), writers)))
                         .or(() -> CodecPrint.obstacle(code.schema(), writers));
     }
 
