@@ -65,13 +65,13 @@ final class InputWatch {
         }
     }
 
-    /** A partition that was found empty has been begun too: what is sent to it from then on must not be lost silently. */
+    /** Any read begins a partition, though it found nothing or nothing of it is committed. What it holds from then on must not be lost silently. */
     private void logBegun(int stage) {
         InputState input = inputOf(stage);
         List<InputState.Position> unread = input.unread().stream()
                 .filter(start -> resets.rangesOf(stage, start.partition()).stream()
-                        .noneMatch(range -> range.offset() > start.offset()
-                                || (range.reading() == RangeStatus.Reading.WELL && range.lag() == 0)))
+                        .noneMatch(range ->
+                                range.offset() > start.offset() || range.reading() == RangeStatus.Reading.WELL))
                 .toList();
         if (unread.size() < input.unread().size()) {
             context.decisions().decide(new ControlEvent.InputChanged(stage, input.withUnread(unread)));
