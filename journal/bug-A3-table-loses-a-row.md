@@ -20,7 +20,7 @@ same results in every run. It ignores a late change that is older than the row b
 
 It costs one more state for such a join, with a small entry for each change while it is held.
 
-It does not cover the records between a late change's own time and the watermark, which are joined with the old row. A table that is made with `asTable()` gets only what its flow's source let through.
+It does not cover the records between a late change's own time and the watermark, which are joined with the old row. A table that is made with `asTable()` was left out, which is [TK12](bug-TK12-late-change-of-as-table.md).
 
 ## Test
 `TableChangesTest`, of which all but `aLateChangeDoesNotReplaceANewerRow` fail without the fix. On real processes the first reproduction now ships all three books to the new address.

@@ -17,22 +17,25 @@ import org.jspecify.annotations.Nullable;
 public final class Flow<K, V> {
     private final Place<K> place;
     private final Branches<K, V> branches;
+    private final LateRecords<K, V> late;
 
     /** Known until an operator changes the values. */
     private final @Nullable Codec<V> valueCodec;
 
-    Flow(Place<K> place, Branches<K, V> branches, @Nullable Codec<V> valueCodec) {
+    Flow(Place<K> place, Branches<K, V> branches, LateRecords<K, V> late, @Nullable Codec<V> valueCodec) {
         this.place = place;
         this.branches = branches;
+        this.late = late;
         this.valueCodec = valueCodec;
     }
 
     public Flow<K, V> filter(Predicate<? super V> keep) {
-        return then(valueCodec, next -> (key, value, context) -> {
+        Function<Sink<K, V>, Sink<K, V>> step = next -> (key, value, context) -> {
             if (keep.test(value)) {
                 next.accept(key, value, context);
             }
-        });
+        };
+        return then(valueCodec, step, late.keepingValues(step));
     }
 
     /** Changes the values. Keys stay as they are. */
@@ -41,11 +44,11 @@ public final class Flow<K, V> {
     }
 
     public <R> Flow<K, R> mapWithKey(BiFunction<? super K, ? super V, ? extends R> function) {
-        return then(null, next -> (key, value, context) -> next.accept(key, function.apply(key, value), context));
+        return changing(next -> (key, value, context) -> next.accept(key, function.apply(key, value), context));
     }
 
     public <R> Flow<K, R> flatMap(Function<? super V, ? extends Iterable<? extends R>> function) {
-        return then(null, next -> (key, value, context) -> {
+        return changing(next -> (key, value, context) -> {
             for (R result : function.apply(value)) {
                 next.accept(key, result, context);
             }
@@ -57,9 +60,9 @@ public final class Flow<K, V> {
      * record whose new key is null is a bad record.
      */
     public <N> KeyedFlow<N, V> keyBy(Function<? super V, ? extends N> newKey, Codec<N> keyCodec, Codec<V> codec) {
-        Feed<N, V> feed = new Feed<>(
-                place.stage(),
-                sink -> branches.add((key, value, context) -> sink.accept(newKey.apply(value), value, context)));
+        Function<Sink<N, V>, Sink<K, V>> step =
+                sink -> (key, value, context) -> sink.accept(newKey.apply(value), value, context);
+        Feed<N, V> feed = new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late.keepingValues(step));
         return new KeyedFlow<>(new Route<>(place.pipeline(), List.of(feed), null, keyCodec, codec), false);
     }
 
@@ -98,14 +101,19 @@ public final class Flow<K, V> {
     }
 
     private KeyedFlow<K, V> grouped(@Nullable Codec<V> codec) {
-        List<Feed<K, V>> feeds = List.of(new Feed<>(place.stage(), branches::add));
+        List<Feed<K, V>> feeds = List.of(new Feed<>(place.stage(), branches::add, late));
         StagePlan<K, ?> home = place.admitsState() ? place.stage() : null;
         return new KeyedFlow<>(new Route<>(place.pipeline(), feeds, home, place.keyCodec(), codec), false);
     }
 
-    private <R> Flow<K, R> then(@Nullable Codec<R> codec, Function<Sink<K, R>, Sink<K, V>> step) {
+    private <R> Flow<K, R> changing(Function<Sink<K, R>, Sink<K, V>> step) {
+        return then(null, step, late.changingValues(step));
+    }
+
+    private <R> Flow<K, R> then(
+            @Nullable Codec<R> codec, Function<Sink<K, R>, Sink<K, V>> step, LateRecords<K, R> nextLate) {
         Branches<K, R> next = new Branches<>();
         branches.add(step.apply(next));
-        return new Flow<>(place, next, codec);
+        return new Flow<>(place, next, nextLate, codec);
     }
 }

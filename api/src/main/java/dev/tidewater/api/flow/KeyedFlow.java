@@ -60,10 +60,32 @@ public final class KeyedFlow<K, V> {
     /**
      * Treats each record as its key's new value. Changes with one timestamp apply in the order of their arrival, which for
      * different senders is a race; after {@link #inTimeOrder} they apply in the order of their bytes, and every join with the
-     * table is as of event time.
+     * table is as of event time. A change that is late at its source still reaches the joins, unless it would have to pass an
+     * operator with state.
      */
     public Table<K, V> asTable() {
-        return new Table<>(new KeyedFlow<>(route.map(Optional::of, Packing.optional(valueCodec())), inTimeOrder));
+        ToLongFunction<V> field = route.feeds().get(0).late().timeField();
+        boolean timedByField =
+                route.feeds().stream().anyMatch(feed -> feed.late().timedByField());
+        return asTable(new Table.Timing<>(field, false, timedByField && field == null));
+    }
+
+    /**
+     * As {@link #asTable()}, for a join as of event time when the source's time is a field and an operator has changed the values since.
+     *
+     * @param time reads that event time from a row, so that a late change does not replace a newer row
+     */
+    public Table<K, V> asTable(ToLongFunction<V> time) {
+        return asTable(new Table.Timing<>(time, false, false));
+    }
+
+    private Table<K, V> asTable(Table.Timing<V> timing) {
+        Route<K, Optional<V>> changes = route.map(Optional::of, Packing.optional(valueCodec()));
+        return new Table<>(
+                new KeyedFlow<>(changes, inTimeOrder),
+                new KeyedFlow<>(changes.withLate(), inTimeOrder),
+                timing,
+                () -> {});
     }
 
     /**
@@ -76,7 +98,14 @@ public final class KeyedFlow<K, V> {
     public <T, R> Flow<K, R> join(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
         KeyedFlow<K, Optional<T>> changes = table.allChanges();
         KeyedFlow<K, Either<V, Optional<T>>> both = connect(changes);
-        ToLongFunction<T> timeField = both.inTimeOrder ? table.timeField() : null;
+        if (both.inTimeOrder && table.timing().isHidden()) {
+            throw new IllegalArgumentException(
+                    "operator " + name + " could not tell whether a late change is older than its row,"
+                            + " since the table's time is a field and an operator has changed its values;"
+                            + " keep that time in the row, and make the table with asTable(row -> itsTime)");
+        }
+        ToLongFunction<T> timeField = both.inTimeOrder ? table.timing().field() : null;
+        boolean ordersTombstones = timeField != null && table.timing().hasTombstones();
         if (both.inTimeOrder) {
             table.needEveryChange();
         } else {
@@ -87,8 +116,8 @@ public final class KeyedFlow<K, V> {
         return both.attach(
                 name,
                 null,
-                (named, next) ->
-                        new TableJoin<>(named, changes.valueCodec(), changes.inTimeOrder, timeField, joiner, next));
+                (named, next) -> new TableJoin<>(
+                        named, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, joiner, next));
     }
 
     /**
@@ -127,6 +156,10 @@ public final class KeyedFlow<K, V> {
         Operator<K, V> operator = make.apply(name, results);
         StagePlan<K, ?> stage =
                 route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
-        return new Flow<>(new Place<>(route.pipeline(), stage, route.keyCodec(), false), results, resultCodec);
+        return new Flow<>(
+                new Place<>(route.pipeline(), stage, route.keyCodec(), false),
+                results,
+                LateRecords.none(),
+                resultCodec);
     }
 }

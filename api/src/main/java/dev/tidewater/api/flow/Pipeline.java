@@ -42,12 +42,12 @@ public final class Pipeline {
         stage.acceptCompactionIfHarmless();
         Branches<K, V> all = new Branches<>();
         stage.input().add(all);
-        source.onLate(all::accept);
+        stage.addLate(all);
         Codec<Optional<V>> codec = Packing.optional(valueCodecOf(stage));
         return new Table<>(
                 start(stage, stage.input()).map(Optional::ofNullable).byKey(codec),
                 start(stage, all).map(Optional::ofNullable).byKey(codec),
-                timeFieldOf(stage),
+                new Table.Timing<>(timeFieldOf(stage), true, false),
                 stage::needEveryRecord);
     }
 
@@ -84,7 +84,10 @@ public final class Pipeline {
     private <K, V> Flow<K, V> start(StagePlan<K, V> stage, Branches<K, V> records) {
         Stage<K, V> settings = (Stage<K, V>) stage.settings();
         boolean isAtHome = settings.partitioner() != Partitioner.NONE;
-        return new Flow<>(new Place<>(this, stage, settings.keyCodec(), isAtHome), records, settings.valueCodec());
+        ToLongFunction<V> timeField = timeFieldOf(stage);
+        LateRecords<K, V> late = new LateRecords<>(stage::addLate, timeField != null, timeField);
+        return new Flow<>(
+                new Place<>(this, stage, settings.keyCodec(), isAtHome), records, late, settings.valueCodec());
     }
 
     @SuppressWarnings("unchecked") // As above.

@@ -36,6 +36,10 @@ record Route<K, V>(
                 pipeline, feeds.stream().map(feed -> feed.map(function)).toList(), home, keyCodec, codec);
     }
 
+    Route<K, V> withLate() {
+        return new Route<>(pipeline, feeds.stream().map(Feed::withLate).toList(), home, keyCodec, valueCodec);
+    }
+
     /** Both sides go through one topic, which fixes one order between them for every replay, and one watermark. */
     <W> Route<K, Either<V, W>> union(Route<K, W> other) {
         if (pipeline != other.pipeline) {

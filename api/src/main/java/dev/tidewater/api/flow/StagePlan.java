@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stage while it is being described. Its operators with state stand side by side and never feed each other, so the
@@ -25,6 +26,7 @@ final class StagePlan<K, V> {
     private final List<StagePlan<?, ?>> senders;
     private final List<StagePlan<?, ?>> awaited = new ArrayList<>();
     private final Branches<K, V> input = new Branches<>();
+    private @Nullable Branches<K, V> late;
     private final List<Placed<K>> operators = new ArrayList<>();
     private final Set<String> operatorsStates = new HashSet<>();
     private boolean isTable;
@@ -41,6 +43,14 @@ final class StagePlan<K, V> {
 
     Branches<K, V> input() {
         return input;
+    }
+
+    void addLate(Sink<K, V> sink) {
+        if (late == null) {
+            late = new Branches<>();
+            builder.onLate(late::accept);
+        }
+        late.add(sink);
     }
 
     /** What the builder has been told so far. */

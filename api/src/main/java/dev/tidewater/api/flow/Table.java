@@ -8,21 +8,24 @@ import org.jspecify.annotations.Nullable;
 public final class Table<K, V> {
     private final KeyedFlow<K, Optional<V>> changes;
     private final KeyedFlow<K, Optional<V>> allChanges;
-    private final @Nullable ToLongFunction<V> timeField;
+    private final Timing<V> timing;
     private final Runnable onEveryChangeNeeded;
 
-    Table(KeyedFlow<K, Optional<V>> changes) {
-        this(changes, changes, null, () -> {});
-    }
+    /**
+     * @param field reads a row's time, if that is one of its fields
+     * @param hasTombstones whose time is by another clock than that field
+     * @param isHidden whether it was a field until an operator changed the values
+     */
+    record Timing<V>(@Nullable ToLongFunction<V> field, boolean hasTombstones, boolean isHidden) {}
 
     Table(
             KeyedFlow<K, Optional<V>> changes,
             KeyedFlow<K, Optional<V>> allChanges,
-            @Nullable ToLongFunction<V> timeField,
+            Timing<V> timing,
             Runnable onEveryChangeNeeded) {
         this.changes = changes;
         this.allChanges = allChanges;
-        this.timeField = timeField;
+        this.timing = timing;
         this.onEveryChangeNeeded = onEveryChangeNeeded;
     }
 
@@ -36,10 +39,8 @@ public final class Table<K, V> {
         return allChanges;
     }
 
-    /** Reads a row's time, if that is one of its fields. */
-    @Nullable
-    ToLongFunction<V> timeField() {
-        return timeField;
+    Timing<V> timing() {
+        return timing;
     }
 
     /** The updates one by one, without those that went to the late topic. A deletion is empty. */

@@ -27,8 +27,9 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     private final ValueSpec<Optional<T>> row;
     private final boolean sortsChanges;
     private final @Nullable ToLongFunction<T> timeField;
+    private final boolean ordersTombstones;
 
-    /** The changes that are held back, and whether each is a deletion. It is kept only for a table with a time field. */
+    /** The changes that are held back, and whether each is a deletion. It is kept only for a table with a time field and tombstones. */
     private final MapSpec<Position, Boolean> heldChanges;
 
     private final BiFunction<V, Optional<T>, R> joiner;
@@ -40,11 +41,13 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             Codec<Optional<T>> rowCodec,
             boolean sortsChanges,
             @Nullable ToLongFunction<T> timeField,
+            boolean ordersTombstones,
             BiFunction<V, Optional<T>, R> joiner,
             Sink<K, R> next) {
         this.row = new ValueSpec<>(name.state("row"), rowCodec);
         this.sortsChanges = sortsChanges;
         this.timeField = timeField;
+        this.ordersTombstones = ordersTombstones;
         this.heldChanges = new MapSpec<>(name.state("held-changes"), Position.CODEC, Codecs.BOOLEAN);
         this.joiner = joiner;
         this.next = next;
@@ -52,7 +55,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
     @Override
     public List<StateSpec> states() {
-        return timeField == null ? List.of(row) : List.of(row, heldChanges);
+        return ordersTombstones ? List.of(row, heldChanges) : List.of(row);
     }
 
     @Override
@@ -66,7 +69,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         if (either instanceof Either.Left<V, Optional<T>> record) {
             next.accept(key, joiner.apply(record.value(), state.orElse(Optional.empty())), context);
         } else if (either instanceof Either.Right<V, Optional<T>> change) {
-            if (timeField != null) {
+            if (ordersTombstones) {
                 context.state(heldChanges).removeRange(null, Position.firstOf(context.timestampMillis() + 1));
             }
             if (change.value().isEmpty()) {
@@ -79,7 +82,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
     @Override
     public void hold(Either<V, Optional<T>> either, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
-        if (timeField == null || !(either instanceof Either.Right<V, Optional<T>> change)) {
+        if (!ordersTombstones || !(either instanceof Either.Right<V, Optional<T>> change)) {
             order.hold(either, context);
             return;
         }

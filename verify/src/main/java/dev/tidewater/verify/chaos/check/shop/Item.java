@@ -3,6 +3,7 @@ package dev.tidewater.verify.chaos.check.shop;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,10 +12,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The windows and joins of one item, whether or not the watermark has reached them. Each line begins with its time. */
-record Item(String name, List<Fact> sales, List<Fact> views) {
+record Item(String name, List<Fact> sales, List<Fact> views, List<Change> lateViews) {
     private static final long SECOND = 1000;
 
+    /** A view as a change of its item's row. A late one is made just after the watermark that it met. */
+    record Change(long atMillis, Fact view) {}
+
     Stream<Line> lines() {
+        NavigableMap<Long, Fact> rows = rowsByTime();
         NavigableMap<Long, List<Fact>> viewsByTime =
                 views.stream().collect(groupingBy(Fact::millis, TreeMap::new, Collectors.toList()));
         return Stream.of(
@@ -22,7 +27,7 @@ record Item(String name, List<Fact> sales, List<Fact> views) {
                         windows("sliding", views, 3 * SECOND),
                         sessions(viewsByTime),
                         sales.stream().flatMap(sale -> pairs(sale, viewsByTime)),
-                        sales.stream().map(sale -> latest(sale, viewsByTime)))
+                        sales.stream().map(sale -> latest(sale, rows)))
                 .flatMap(lines -> lines);
     }
 
@@ -63,12 +68,26 @@ record Item(String name, List<Fact> sales, List<Fact> views) {
                         Math.max(sale.millis(), view.millis()) + " " + sale.origin() + " " + view.amount()));
     }
 
-    /** Views of one moment apply in the order of their bytes, and all amounts have ten digits. */
-    private Line latest(Fact sale, NavigableMap<Long, List<Fact>> viewsByTime) {
-        Map.Entry<Long, List<Fact>> last = viewsByTime.floorEntry(sale.millis());
-        long amount = last == null
-                ? 0
-                : last.getValue().stream().mapToLong(Fact::amount).max().orElseThrow();
+    /** Changes of one moment apply in the order of their bytes, and all amounts have ten digits. None replaces a newer view. */
+    private NavigableMap<Long, Fact> rowsByTime() {
+        NavigableMap<Long, Fact> rows = new TreeMap<>();
+        Stream.concat(views.stream().map(view -> new Change(view.millis(), view)), lateViews.stream())
+                .sorted(Comparator.comparingLong(Change::atMillis)
+                        .thenComparingLong(change -> change.view().millis())
+                        .thenComparingLong(change -> change.view().amount()))
+                .forEachOrdered(change -> {
+                    if (rows.isEmpty()
+                            || rows.lastEntry().getValue().millis()
+                                    <= change.view().millis()) {
+                        rows.put(change.atMillis(), change.view());
+                    }
+                });
+        return rows;
+    }
+
+    private Line latest(Fact sale, NavigableMap<Long, Fact> rows) {
+        Map.Entry<Long, Fact> last = rows.floorEntry(sale.millis());
+        long amount = last == null ? 0 : last.getValue().amount();
         return new Line("latest", name, sale.millis() + " " + sale.origin() + " " + amount);
     }
 

@@ -30,6 +30,7 @@ public final class ShopOracle {
     private final List<Line> lines = new ArrayList<>();
     private final List<Fact> sales = new ArrayList<>();
     private final List<Fact> views = new ArrayList<>();
+    private final Map<String, List<Item.Change>> lateViews = new HashMap<>();
     private final Map<String, Customer> customers = new HashMap<>();
     private final Map<String, Long> watermarks = new HashMap<>();
 
@@ -48,7 +49,11 @@ public final class ShopOracle {
         Map<String, List<Fact>> viewed = views.stream().collect(groupingBy(Fact::item));
         Stream.concat(sold.keySet().stream(), viewed.keySet().stream())
                 .distinct()
-                .map(item -> new Item(item, sold.getOrDefault(item, List.of()), viewed.getOrDefault(item, List.of())))
+                .map(item -> new Item(
+                        item,
+                        sold.getOrDefault(item, List.of()),
+                        viewed.getOrDefault(item, List.of()),
+                        lateViews.getOrDefault(item, List.of())))
                 .flatMap(Item::lines)
                 .filter(line -> line.number(0) <= watermarkOf(line.topic()))
                 .forEach(lines::add);
@@ -83,6 +88,11 @@ public final class ShopOracle {
             if (fact == null || fact.millis() <= watermark) {
                 String text = partition + " " + input.offset() + " " + InputRules.keptOf(input.value());
                 lines.add(new Line((fact == null ? "bad-" : "late-") + topic, key, text));
+                if (fact != null && topic.equals("views")) {
+                    lateViews
+                            .computeIfAbsent(fact.item(), _ -> new ArrayList<>())
+                            .add(new Item.Change(watermark + 1, fact));
+                }
                 continue;
             }
             if (topic.equals("views")) {

@@ -1,0 +1,31 @@
+package dev.tidewater.api.flow;
+
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The late events of a flow's source, as the flow's operators would change them. Only the joins with a table ask for them, and nothing
+ * runs for them until then.
+ *
+ * @param timedByField whether the source takes its time from a field
+ * @param timeField reads that field, until an operator changes the values
+ */
+record LateRecords<K, V>(
+        Consumer<Sink<K, V>> attach,
+        boolean timedByField,
+        @Nullable ToLongFunction<V> timeField) {
+    /** For the results of an operator with state, which no late event reaches. */
+    static <K, V> LateRecords<K, V> none() {
+        return new LateRecords<>(sink -> {}, false, null);
+    }
+
+    <N> LateRecords<N, V> keepingValues(Function<Sink<N, V>, Sink<K, V>> step) {
+        return new LateRecords<>(sink -> attach.accept(step.apply(sink)), timedByField, timeField);
+    }
+
+    <R> LateRecords<K, R> changingValues(Function<Sink<K, R>, Sink<K, V>> step) {
+        return new LateRecords<>(sink -> attach.accept(step.apply(sink)), timedByField, null);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tidewater.testkit.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.Table;
+import dev.tidewater.testkit.Disruption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** The late changes of a table that is made with {@code asTable()}. A value is its time, a key and a text. */
+class LateRowsTest {
+    private static final Output<String, String> COPIES = Output.appends("copies", Codecs.STRING, Codecs.STRING);
+
+    @Test
+    void aLateChangeCountsUnlessItsRowIsNewer() {
+        assertThat(join(rows -> rows.byKey().asTable())).containsExactly("200,ann,new", "300,bob,new");
+    }
+
+    @Test
+    void itPassesAFilterAndANewKey() {
+        assertThat(join(rows -> rows.filter(row -> !row.equals("200,ann,new"))
+                        .keyBy(row -> row.split(",", -1)[1], Codecs.STRING, Codecs.STRING)
+                        .asTable()))
+                .containsExactly("150,ann,mid", "300,bob,new");
+    }
+
+    @Test
+    void itPassesAMapIfTheRowStillTellsItsTime() {
+        assertThat(join(rows -> shout(rows).byKey(Codecs.STRING).asTable(LateRowsTest::timeOf)))
+                .containsExactly("200,ANN,NEW", "300,BOB,NEW");
+        assertThatThrownBy(() -> join(rows -> shout(rows).byKey(Codecs.STRING).asTable()))
+                .hasMessageContaining("asTable(row -> itsTime)");
+    }
+
+    private static Flow<String, String> shout(Flow<String, String> rows) {
+        return rows.map(row -> row.toUpperCase(Locale.ROOT));
+    }
+
+    /** Also requires that no late change reaches another branch of the table's flow. */
+    private static List<String> join(Function<Flow<String, String>, Table<String, String>> table) {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Flow<String, String> rows = pipeline.from(topic("rows"));
+            rows.to(COPIES);
+            pipeline.from(topic("orders"))
+                    .byKey()
+                    .joinAsOf("join", table.apply(rows), (_, row) -> row.orElse("none"))
+                    .to(Rig.OUT);
+        });
+
+        for (String row :
+                List.of("150,ann,mid", "300,bob,new", "900,cy,x", "200,ann,new", "100,bob,old", "9000,cy,x")) {
+            send(rig, "rows", row);
+        }
+        List.of("2000,ann,book", "2001,bob,pen", "9000,cy,x").forEach(order -> send(rig, "orders", order));
+
+        assertThat(rig.harness.take(COPIES)).hasSize(4);
+        assertThat(rig.harness.takeRejects("late")).hasSize(2);
+        return rig.harness.take(Rig.OUT).stream()
+                .map(Map.Entry::getValue)
+                .sorted()
+                .toList();
+    }
+
+    private static void send(Rig rig, String topic, String value) {
+        rig.send(topic, value.split(",", -1)[1], value, timeOf(value));
+    }
+
+    private static Stage.Builder<String, String> topic(String name) {
+        return Job.reading(name, Codecs.STRING, Codecs.STRING)
+                .eventTime(EventTime.of(LateRowsTest::timeOf, Duration.ofMillis(20))
+                        .lateTo("late"));
+    }
+
+    private static long timeOf(String value) {
+        return Long.parseLong(value.split(",", -1)[0]);
+    }
+}
