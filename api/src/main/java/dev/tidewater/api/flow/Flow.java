@@ -29,6 +29,10 @@ public final class Flow<K, V> {
         this.valueCodec = valueCodec;
     }
 
+    StagePlan<K, ?> stage() {
+        return place.stage();
+    }
+
     public Flow<K, V> filter(Predicate<? super V> keep) {
         Function<Sink<K, V>, Sink<K, V>> step = next -> (key, value, context) -> {
             if (keep.test(value)) {
