@@ -26,4 +26,4 @@ The first reproduction was run again, with real processes. The job blocked, and 
 
 ## Attacked
 A broker that was behind ended the wait, which is fixed as [H4](bug-H4-lagging-broker-hides-a-growth.md). Adoption in the middle of a rescale and a failover held, and so did a topic that was created again with the old number. Both are now in `GrownOutputTest`.
-With the wait taken out, that class fails. By reading, topics between stages are left alone, and a restore takes the number that Kafka has then. Adoption during a savepoint was not tried.
+With the wait taken out, that class fails. By reading, topics between stages are left alone. A restore took the number that Kafka had then, which is [E41](bug-E41-restore-adopts-a-grown-output.md). Adoption during a savepoint was not tried.

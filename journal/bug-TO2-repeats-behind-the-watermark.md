@@ -19,7 +19,7 @@ A timer in the past would also lose its record in silence. So the job blocks fir
 It costs a field in the control log and one in the order, which older builds skip. Repeated records for a window that is still open are counted twice, as the remedies say. Each stage needs its own order, and another if more repeats come after it.
 
 ## Test
-`LateRepeatsTest.oneOrderPassesThemAllAndNoClosedWindowChanges` goes through a restart of all nodes. Its control shows that a plain skip leaves the job blocked.
+`LateRepeatsTest.oneOrderPassesThemAllAndNoClosedWindowChanges` goes through a restart of all nodes. Its control shows that a plain skip leaves the job blocked. Another case has the repeats of `accept-loss`. Those of `--resend` were not staged.
 The first reproduction was run again on real processes, with the new option. One order let all eleven windows come. The one that had been open counted 222 for 200.
 
 ## Attacked

@@ -69,15 +69,21 @@ public record Savepoint(
      *
      * @param stopped whether it stopped at this savepoint, and so publishes nothing that comes after it
      * @param marks where its outputs ended when it had stopped; an earlier build kept none
+     * @param sizes of its outputs; an earlier build kept none
      */
     public record Publisher(
             @Field(1) List<String> outputs,
             @Field(2) boolean stopped,
-            @Field(170) List<OutputMark> marks) {
+            @Field(170) List<OutputMark> marks,
+            @Field(164) List<OutputSize> sizes) {
         public Publisher(List<String> outputs, boolean stopped) {
-            this(outputs, stopped, List.of());
+            this(outputs, stopped, List.of(), List.of());
         }
     }
+
+    /** The number of partitions that the saved job spread an output's keys over. */
+    public record OutputSize(
+            @Field(1) String topic, @Field(2) int partitions) {}
 
     /**
      * What one stage read.

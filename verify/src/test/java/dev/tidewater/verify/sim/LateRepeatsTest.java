@@ -14,12 +14,16 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimPartition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A first stage goes back to its snapshot, and sends records again to windows that have closed. */
 class LateRepeatsTest extends StagedCounts {
+    private final List<Long> journalEnds = new ArrayList<>();
+
     LateRepeatsTest() {
         super(windowed());
     }
@@ -52,6 +56,29 @@ class LateRepeatsTest extends StagedCounts {
         assertThat(blockedSites()).isNotEmpty().isNotEqualTo(before);
     }
 
+    @Test
+    void theSameOrderPassesWhatAnAcceptedLossOfCommitsRepeats() {
+        countTenAndCloseTheirWindows();
+        cluster.workers().forEach(Machine::kill);
+        List<SimPartition> journals = cluster.kafka().partitions(Cluster.TOPICS.journal());
+        for (int i = 0; i < journals.size(); i++) {
+            journals.get(i).electUncleanly((int) (journals.get(i).extent().end() - journalEnds.get(i)), (_, _) -> {});
+        }
+        cluster.workers().forEach(cluster::boot);
+        pass(120);
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(60);
+        assertThat(blockedSites()).as("blocks, with the counts %s and the problems %s", counts(), problems()).isNotEmpty();
+
+        order(new Remedy.SkipRecord(blockedSites().getFirst(), false, false, true));
+
+        long before = sumOf(counts());
+        count(10);
+        pass(30);
+        assertThat(blockedSites()).isEmpty();
+        assertThat(sumOf(counts())).isEqualTo(before + 10);
+    }
+
     private static long sumOf(List<Long> counts) {
         return counts.stream().mapToLong(Long::longValue).sum();
     }
@@ -63,12 +90,20 @@ class LateRepeatsTest extends StagedCounts {
                 .toList();
     }
 
-    private void goBack() {
+    private void countTenAndCloseTheirWindows() {
         startOneWorker();
         pass(60);
-        count(10);
+        count(4);
+        cluster.kafka()
+                .partitions(Cluster.TOPICS.journal())
+                .forEach(journal -> journalEnds.add(journal.extent().end()));
+        count(6);
         pass(15);
         assertThat(sumOf(counts())).isEqualTo(10);
+    }
+
+    private void goBack() {
+        countTenAndCloseTheirWindows();
         cluster.kafka().empty(Cluster.TOPICS.journal());
         cluster.workers().forEach(Machine::kill);
         pass(20);

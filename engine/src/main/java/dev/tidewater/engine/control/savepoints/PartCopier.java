@@ -149,7 +149,7 @@ final class PartCopier {
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
                 saving.parts(),
                 Optional.of(new Savepoint.Publisher(
-                        outputs(), stops, state.stopAt(id).map(Stop::outputs).orElse(List.of()))),
+                        outputs(), stops, state.stopAt(id).map(Stop::outputs).orElse(List.of()), outputSizes())),
                 state.hungCalls().stream()
                         .filter(call -> call.remainder().isPresent())
                         .map(HungCall::site)
@@ -209,6 +209,13 @@ final class PartCopier {
                     marks.add(mark);
                     markOutputs(topics, marks, then);
                 });
+    }
+
+    private List<Savepoint.OutputSize> outputSizes() {
+        return outputs().stream()
+                .flatMap(topic -> state.layout().findOutput(topic).stream())
+                .map(output -> new Savepoint.OutputSize(output.name(), output.partitions()))
+                .toList();
     }
 
     private List<String> outputs() {

@@ -82,14 +82,15 @@ public final class Restoration {
                                 return;
                             }
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
-                            Consumer<Starts.Found> begin = found -> {
-                                decide(context, origin, savepoint, found.applyTo(layout), found.parts());
-                                found.skips()
-                                        .forEach(skip ->
-                                                context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
-                                keepTimeless(context, savepoint, layout, found.modes());
-                                then.run();
-                            };
+                            Consumer<Starts.Found> begin = found ->
+                                    GrownOutputs.noteIn(found.applyTo(layout), savepoint, ports.log(), restored -> {
+                                        decide(context, origin, savepoint, restored, found.parts());
+                                        found.skips()
+                                                .forEach(skip -> context.decisions()
+                                                        .decide(new ControlEvent.RemedyApplied(skip)));
+                                        keepTimeless(context, savepoint, layout, found.modes());
+                                        then.run();
+                                    });
                             Repeats repeats = new Repeats(context, site, layout);
                             obstacle(context.job(), origin, savepoint)
                                     .ifPresentOrElse(

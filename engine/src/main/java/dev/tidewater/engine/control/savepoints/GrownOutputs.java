@@ -1,0 +1,44 @@
+package dev.tidewater.engine.control.savepoints;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.savepoint.Savepoint;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Has a job from a savepoint wait for an operator if an output has gained partitions since, as the saved job would have. Otherwise
+ * a reader could see a key's new results, in another partition, before its old ones. An empty output has no old ones.
+ */
+final class GrownOutputs {
+    private GrownOutputs() {}
+
+    static void noteIn(Layout layout, Savepoint savepoint, Log log, Consumer<Layout> then) {
+        noteIn(layout, savepoint.publisher().map(Savepoint.Publisher::sizes).orElse(List.of()), log, then);
+    }
+
+    private static void noteIn(Layout layout, List<Savepoint.OutputSize> saved, Log log, Consumer<Layout> then) {
+        for (int i = 0; i < saved.size(); i++) {
+            Savepoint.OutputSize was = saved.get(i);
+            int now =
+                    layout.findOutput(was.topic()).map(Layout.Topic::partitions).orElse(0);
+            if (now > was.partitions()) {
+                List<Savepoint.OutputSize> rest = saved.subList(i + 1, saved.size());
+                Layout waiting = layout.withChanged(new Layout.Topic(was.topic(), was.partitions()).foundWith(now));
+                log.estimateEnds(
+                        was.topic(),
+                        was.partitions(),
+                        ends -> noteIn(isEmpty(ends) ? layout : waiting, rest, log, then));
+                return;
+            }
+        }
+        then.accept(layout);
+    }
+
+    private static boolean isEmpty(Result<List<Position>> ends) {
+        return ends instanceof Result.Ok<List<Position>>(List<Position> all)
+                && all.stream().allMatch(end -> end.offset() == 0);
+    }
+}
