@@ -23,11 +23,11 @@ So whenever a table reports that it has lost input, for any cause, its streams n
 A reader cannot tell what a gap held, so a table also blocks where no tombstone was lost. The time is unknown after an import, a repartitioning or a savepoint of an earlier build, and until the range has caught up it then blocks at any gap.
 
 **Not covered.** In the moment after an outage before the leader hears of the block, a plain join's waiting records race with the table's, as they do after any outage.
-The setting is taken as it is at the read, so one that was lower during the outage is missed. Gaps from before the job was created are passed as before, so a new `joinAsOf` sees only the versions that were left by then.
+The setting is taken as it is at the read, so one that was lower during the outage is missed.
 
 ## Test
 `CompactedTableTest` has both cases, which fail without the fix, and a short outage of a long-quiet table, which must not block.
 The first reproductions were run again on real processes. Both block with no wrong result, and the control with no outage passes.
 
 ## Attacked
-Nobody else has tried yet.
+A tester found that both cases were left in a new job's backlog, which is [TB1](bug-TB1-table-in-a-backlog.md).

@@ -73,7 +73,7 @@ public final class Inputs {
     private final IdlePartitions idlePartitions;
     private final InputBudget budget;
     private final TombstoneGuard tombstones;
-    private IntPredicate needsTombstones = _ -> false;
+    private IntPredicate takesTombstones = _ -> false;
     private Layout layout;
     private long loanTickets;
     private long serial;
@@ -119,9 +119,13 @@ public final class Inputs {
         this.lastWatchNanos = lastRoundNanos;
     }
 
-    /** Says which stages are tables: they accept compaction, but not the loss of a tombstone. */
+    /** Says which stages take tombstones. Even if they accept compaction, they do not accept the loss of one. */
     public void guardTombstonesOf(IntPredicate stages) {
-        needsTombstones = stages;
+        takesTombstones = stages;
+    }
+
+    private boolean guardsTombstones(int stage) {
+        return takesTombstones.test(stage) && acceptsCompaction.test(stage);
     }
 
     /** Takes in a later layout. The ranges that were reading a topic which it replaces have all been succeeded. */
@@ -368,8 +372,8 @@ public final class Inputs {
 
     private void readOn(int partition, Partition source, From from, int maxBytes, Consumer<Result<Records>> then) {
         ports.log().readOn(source, from.offset(), from.epoch(), maxBytes, result -> {
-            if (needsTombstones.test(layout.stageOf(partition))) {
-                tombstones.prepareFor(source, backlogEndOf(partition), result, () -> then.accept(result));
+            if (guardsTombstones(layout.stageOf(partition))) {
+                tombstones.prepareFor(source, result, () -> then.accept(result));
             } else {
                 then.accept(result);
             }
@@ -390,11 +394,13 @@ public final class Inputs {
             return Gaps.stopAtFirst(source, offset, Gaps.stopAtForeign(source, offset, layout.producerTag(), read));
         }
         int stage = layout.stageOf(partition);
-        if (needsTombstones.test(stage)) {
+        if (guardsTombstones(stage)) {
             List<InputQueue> open = queues.getOrDefault(partition, List.of());
             return tombstones.stopAtOldGap(source, offset, backlogEndOf(partition), open, read);
         }
-        long countsFrom = acceptsCompaction.test(stage) ? Long.MAX_VALUE : backlogEndOf(partition);
+        // A table that needs every version would join later records with an older one that it has already read.
+        long allowedUntil = takesTombstones.test(stage) ? 0 : backlogEndOf(partition);
+        long countsFrom = acceptsCompaction.test(stage) ? Long.MAX_VALUE : allowedUntil;
         return Gaps.stopAtRemoved(source, offset, countsFrom, read);
     }
 
@@ -406,7 +412,7 @@ public final class Inputs {
             case Result.Ok<Records>(Records records) -> {
                 InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
                 for (InputQueue queue : open) {
-                    if (needsTombstones.test(layout.stageOf(partition))) {
+                    if (guardsTombstones(layout.stageOf(partition))) {
                         queue.appendTimes().ifPresent(times -> times.onRead(records.endOffset(), askedMillis));
                     }
                     queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));

@@ -24,9 +24,9 @@ final class TombstoneGuard {
     }
 
     /** Reads the topic's setting afresh if a read has a gap, since raising it is how an operator says to go on. */
-    void prepareFor(Partition source, long backlogEnd, Result<Records> read, Runnable then) {
+    void prepareFor(Partition source, Result<Records> read, Runnable then) {
         if (read instanceof Result.Ok<Records>(Records records)
-                && records.flaws().stream().anyMatch(flaw -> flaw.isRemovalPast(backlogEnd))) {
+                && records.flaws().stream().anyMatch(Flaw::isRemoval)) {
             ports.log().findTombstoneRetention(source.topic(), result -> {
                 retentionMillis.put(source.topic(), result);
                 then.run();
@@ -48,7 +48,7 @@ final class TombstoneGuard {
             List<InputQueue> takers = queues.stream()
                     .filter(queue -> queue.readOffset() >= offset && queue.readOffset() < flaw.until())
                     .toList();
-            return flaw.isRemovalPast(backlogEnd) && !takers.isEmpty()
+            return flaw.isRemoval() && !takers.isEmpty()
                     ? objectTo(flaw, source, takers, Math.max(wallMillis, brokerMillis))
                     : Optional.empty();
         });

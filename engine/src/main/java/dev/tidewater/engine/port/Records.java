@@ -60,8 +60,8 @@ public record Records(
             this(kind, from, until, ProducerTags.NONE);
         }
 
-        public boolean isRemovalPast(long offset) {
-            return kind == Kind.REMOVED && until > offset;
+        public boolean isRemoval() {
+            return kind == Kind.REMOVED;
         }
 
         public enum Kind {

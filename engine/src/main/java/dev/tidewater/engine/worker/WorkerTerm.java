@@ -152,8 +152,7 @@ final class WorkerTerm implements Exchange.Handler {
                 committer::roundNanos,
                 () -> committer.earliestMillis(clock.lowestMillis()),
                 this::wake);
-        inputs.guardTombstonesOf(stage -> job.stages().get(stage).acceptsCompaction()
-                && job.stages().get(stage).takesTombstones());
+        inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         Stages stages = new Stages(
                 job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(

@@ -9,13 +9,21 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.port.Gaps;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -102,13 +110,110 @@ class CompactedTableTest {
         }
     }
 
+    @Nested
+    class ANewPlainJoin extends Backlog {
+        ANewPlainJoin() {
+            super(CompactedTableTest::join);
+        }
+
+        @Test
+        void startsOnATopicThatHasLongBeenCompacted() {
+            compact();
+            pass(400);
+            startOneWorker();
+            restart(cluster.workers());
+            read();
+            pass(30);
+
+            assertThat(counts()).containsExactly(30L);
+            assertThat(problems()).isEmpty();
+        }
+
+        @Test
+        void blocksIfItsFirstLoadIsInterruptedForLongerThanTombstonesAreKept() {
+            interruptTheLoad();
+
+            assertThat(problems()).anyMatch(problem -> problem.contains("may have missed a deletion"));
+        }
+    }
+
+    @Nested
+    class ANewJoinAsOfEventTime extends Backlog {
+        ANewJoinAsOfEventTime() {
+            super(CompactedTableTest::joinAsOf);
+        }
+
+        @Test
+        void blocksWhereAVersionIsGoneFromItsBacklog() {
+            interruptTheLoad();
+
+            assertThat(problems()).anyMatch(problem -> problem.contains("compaction has removed offsets"));
+        }
+    }
+
+    /** The table's topic has three versions of a row before the job is created. */
+    abstract static class Backlog extends Tariffs {
+        private boolean readsOnlyTheFirst;
+
+        Backlog(BiConsumer<KeyedFlow<String, String>, Table<String, String>> use) {
+            super(use);
+        }
+
+        @BeforeEach
+        @Override
+        void begin() {
+            cluster.kafka().setTombstoneRetentionMillis(300_000);
+            cluster.tap((_, ports) -> slowed(ports));
+            List.of("10", "20", "30").forEach(this::setTariff);
+        }
+
+        void compact() {
+            cluster.kafka().partitions(TARIFFS).forEach(SimPartition::compactByKey);
+        }
+
+        void interruptTheLoad() {
+            readsOnlyTheFirst = true;
+            startOneWorker();
+            whileTheWorkerIsDown(400, () -> readsOnlyTheFirst = false);
+        }
+
+        @SuppressWarnings("unchecked")
+        private Ports slowed(Ports ports) {
+            Log log = (Log) Proxy.newProxyInstance(
+                    Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                        if (readsOnlyTheFirst
+                                && method.getName().equals("readOn")
+                                && ((Partition) arguments[0]).topic().equals(TARIFFS)) {
+                            long offset = (long) arguments[1];
+                            Consumer<Result<Records>> then = (Consumer<Result<Records>>) arguments[4];
+                            Records.Flaw rest = new Records.Flaw(Records.Flaw.Kind.REMOVED, 1, 2);
+                            arguments[4] = (Consumer<Result<Records>>) read -> then.accept(Gaps.stopAtObjection(
+                                    offset,
+                                    read.map(records ->
+                                            records.endOffset() > 1 ? records.withFlaws(List.of(rest)) : records),
+                                    _ -> Optional.of(Result.failed(Result.Fault.UNAVAILABLE, "timed out"))));
+                        }
+                        return method.invoke(ports.log(), arguments);
+                    });
+            return new Ports(
+                    ports.loop(),
+                    log,
+                    ports.network(),
+                    ports.tasks(),
+                    ports.disk(),
+                    ports.store(),
+                    ports.random(),
+                    ports.witness());
+        }
+    }
+
     abstract static class Tariffs extends StagedCounts {
         Tariffs(BiConsumer<KeyedFlow<String, String>, Table<String, String>> use) {
             super(job(topic(TARIFFS), use));
         }
 
         @BeforeEach
-        void priceOneReading() {
+        void begin() {
             cluster.kafka().setTombstoneRetentionMillis(300_000);
             startOneWorker();
             setTariff("10");

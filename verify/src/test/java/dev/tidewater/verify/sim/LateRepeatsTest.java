@@ -68,7 +68,9 @@ class LateRepeatsTest extends StagedCounts {
         pass(120);
         assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
         pass(60);
-        assertThat(blockedSites()).as("blocks, with the counts %s and the problems %s", counts(), problems()).isNotEmpty();
+        assertThat(blockedSites())
+                .as("blocks, with the counts %s and the problems %s", counts(), problems())
+                .isNotEmpty();
 
         order(new Remedy.SkipRecord(blockedSites().getFirst(), false, false, true));
 

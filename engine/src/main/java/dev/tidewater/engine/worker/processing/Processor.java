@@ -171,6 +171,9 @@ public final class Processor {
         Optional<FutureRecord> future = unsealedFutureRecord();
         // Only restatements carry it. An earlier time is still true of a later offset.
         long unreadSinceMillis = input.unreadSinceMillis(offset);
+        if (sealed.unreadSinceMillis() == 0 && unreadSinceMillis != 0) {
+            workshop.committer().restateSoon();
+        }
         if (offset == sealed.offset()
                 && watermark == sealed.watermark()
                 && changes.isEmpty()
