@@ -47,6 +47,26 @@ class SavepointWithoutJournalTest extends StagedTallies {
         serveEveryKey();
     }
 
+    @Test
+    void norDoesOneWhosePartsNoWorkerIsLeftToCopy() {
+        world.timeline().runFor(120 * Timeline.SECONDS);
+        Runnable mend = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        operator.client().save("", _ -> {});
+        world.timeline().runFor(2 * Timeline.SECONDS);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.workers().forEach(Machine::losePower);
+        mend.run();
+        cluster.workers().forEach(cluster::boot);
+        await(() -> problems().contains("replace-journal"));
+        world.timeline().runFor(10 * Timeline.SECONDS);
+
+        operator.client().remedy(new Remedy.ReplaceJournal(true), true, _ -> {});
+        world.timeline().runFor(30 * Timeline.SECONDS);
+
+        assertThat(problems()).doesNotContain("journal");
+        serveEveryKey();
+    }
+
     private String problems() {
         return operator.status().orElseThrow().problems().toString();
     }

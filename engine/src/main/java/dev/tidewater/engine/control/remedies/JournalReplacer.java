@@ -75,7 +75,7 @@ public final class JournalReplacer {
                         "The workers save all their state to the store and join again, and the job goes on with the new topic "
                                 + context.topics().journal()
                                 + ". Nothing is lost, unless a worker stops before that is done."
-                                + " The records of the old topic can never be used again, and a savepoint that still needs them fails.",
+                                + " The records of the old topic can never be used again, and a savepoint that is still being taken fails.",
                         () -> {}));
     }
 

@@ -157,12 +157,11 @@ public final class SavepointTaker {
         return Optional.empty();
     }
 
-    /** Fails the savepoint that is under way, if it has no cut yet, or has yet to copy a part that lies in the journal. */
+    /** Fails the savepoint that is under way, if it has no cut yet, or has yet to copy a part. That may lie in the journal, or need a worker that cannot join without one. */
     public void failIfItNeedsTheJournal(String why) {
         state.savingUnderWay()
                 .filter(saving -> saving.phase() == SaveStatus.Phase.CUTTING
-                        || saving.partsLeft().stream()
-                                .anyMatch(part -> !part.spans().isEmpty()))
+                        || !saving.partsLeft().isEmpty())
                 .ifPresent(_ -> end(Optional.of(why)));
     }
 
