@@ -338,6 +338,19 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TO10](bug-TO10-copy-of-an-input-that-grew-twice.md). After two growths, `copy-unread --key-order partitions` reordered a key's events
 - [TO9](bug-TO9-journal-lost-after-an-orderly-stop.md). A journal that was lost after an orderly stop cost all state
 - [X40](bug-X40-avro-and-protobuf-change-values.md). `AvroCodec` and `ProtobufCodec` wrote some values as other values
+- [E41](bug-E41-restore-adopts-a-grown-output.md). A job from a savepoint adopted a grown output unasked
+- [TA1](bug-TA1-import-changes-a-clock.md). An import let a time to live change its clock
+- [TA2](bug-TA2-sound-json-inputs-refused.md). The new rules for JSON inputs refused sound records
+- [TA3](bug-TA3-json-losses-that-passed.md). Four losses passed `JsonCodec`'s comparison
+- [TA4](bug-TA4-avro-losses-that-passed.md). Three losses passed `AvroCodec`'s check
+- [TA5](bug-TA5-clock-that-was-never-noted.md). A job that came from an earlier build never had its clock noted
+- [TB1](bug-TB1-table-in-a-backlog.md). Compaction during a table's first load gave wrong joins
+- [TD1](bug-TD1-savepoint-with-no-copier.md). `replace-journal --go-back` waited for ever for a savepoint whose worker had died
+- [TK11](bug-TK11-blocked-on-the-first-record.md). A job that was blocked on its first record skipped what retention deleted
+- [TK12](bug-TK12-late-change-of-as-table.md). A table from `asTable()` lost a late change for good
+- [X41](bug-X41-number-for-an-enum.md). `JsonCodec` took a number in an input for an enum's constant
+- [X42](bug-X42-order-of-a-keys-getters.md). A JSON key with several getters had other bytes in another process
+- [X43](bug-X43-abandoned-name-in-another-stage.md). A name that was abandoned in one stage later dropped another stage's state unasked
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
