@@ -7,7 +7,7 @@ import java.util.Map;
  * Items that fall due in about the order in which they were added, with one timer for them all. A sweep takes a bounded
  * number from the front, so a collection may be far larger than one call could read.
  *
- * @param ends the tickets of the first item and of the next to come; present exactly while the timer is set
+ * @param ends a ticket at or before the first item, and that of the next to come; present exactly while the timer is set
  */
 record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Codec<T> codec, Lease lease) {
     static final String ENDS = "-ends";
@@ -87,13 +87,16 @@ record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Code
             // The item may be a map's key, which is written with its entry and again at the back of the queue.
             if (!lease.isOver(item.getValue())
                     || !budget.take(2L * codec.encode(due).length)
-                    || !onDue.accept(head, due, budget)) {
+                    || !onDue.accept(item.getKey(), due, budget)) {
                 break;
             }
-            items.remove(head++);
+            items.remove(item.getKey());
+            head = item.getKey() + 1;
             budget.isFirstItem = false;
         }
-        Stamped<T> first = items.get(head);
+        // A list may have gaps.
+        Stamped<T> first =
+                items.scan(head, null).first().map(Map.Entry::getValue).orElse(null);
         if (first == null) {
             ends.clear();
             return;

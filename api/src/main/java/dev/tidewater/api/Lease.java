@@ -57,6 +57,13 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, bo
         return !(byTimeOfDay && ttl.domain() == Timer.Domain.EVENT_TIME) && stamped.endMillis() <= nowMillis();
     }
 
+    /** Whether an event that comes later with an earlier time, or a read by key, may see it although this call does not. */
+    boolean mayLiveForOthers(Stamped<?> stamped) {
+        return context != null
+                && ttl.domain() == Timer.Domain.EVENT_TIME
+                && stamped.endMillis() > context.timers().watermarkMillis();
+    }
+
     void sweepAt(long millis) {
         if (context == null) {
             throw new UnsupportedOperationException("a view may not change state");

@@ -87,6 +87,45 @@ class TtlTest {
         assertThat(rig.results().getLast()).isEqualTo("k 1 [1=1] [1] 1");
     }
 
+    /** Each element is named by its time. Those before 10 have expired for the call that removes, but not for the next. */
+    @ParameterizedTest
+    @CsvSource({
+        "4 20 21, first 1, 4 21 45",
+        "20 4 21 5 22, first 2, 4 5 22 45",
+        "20 4 21 5, first 9, 4 5 45",
+        "20 21 4, first 1, 21 4 45",
+        "20 21 4, last 1, 20 4 45",
+        "20 4 21 5 22, last 2, 20 4 5 45",
+        "4 20 5 21, last 9, 4 5 45",
+        "4 20 21, last 1, 4 20 45",
+        "4 20, first 0, 4 20 45"
+    })
+    void aRemovalFromAListSparesWhatOnlyEarlierEventsSee(String added, String removal, String left) {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(topic("left").expiring(LIST, Ttl.inEventTime(ofMillis(LIFETIME))))
+                        .byKey()
+                        .process("run", (String _, String command, Context context, Consumer<String> out) -> {
+                            ListState<String> list = context.state(LIST);
+                            String[] words = command.split(" ", 2);
+                            switch (words[0]) {
+                                case "first" -> list.removeFirst(Long.parseLong(words[1]));
+                                case "last" -> list.removeLast(Long.parseLong(words[1]));
+                                case "add" -> list.add("" + context.timestampMillis());
+                                default -> out.accept(String.join(" ", list.get()));
+                            }
+                        })
+                        .to(OUT));
+        Stream.of(added.split(" ", -1)).forEach(millis -> rig.send("left", "k", "add", Long.parseLong(millis)));
+
+        rig.send("left", "k", removal, 45).send("left", "k", "add", 45).send("left", "k", "look", 30);
+
+        assertThat(rig.results()).containsExactly("k " + left);
+        rig.watermark(70).watermark(4 * LIFETIME).watermark(8 * LIFETIME);
+        assertThat(rig.cells("left", "k", "list.ttl-queue")).isZero();
+        assertThat(rig.hasValue("left", "k", "list.ttl-queue-ends")).isFalse();
+    }
+
     @Test
     void aMapTooLargeForOneSweepIsDeletedAndAViewSeesItUntilThen() {
         Rig rig = new Rig(
