@@ -394,9 +394,12 @@ public final class Inputs {
             return Gaps.stopAtFirst(source, offset, Gaps.stopAtForeign(source, offset, layout.producerTag(), read));
         }
         int stage = layout.stageOf(partition);
+        List<InputQueue> open = queues.getOrDefault(partition, List.of());
+        if (takesTombstones.test(stage)) {
+            tombstones.beginNewRanges(open, backlogEndOf(partition));
+        }
         if (guardsTombstones(stage)) {
-            List<InputQueue> open = queues.getOrDefault(partition, List.of());
-            return tombstones.stopAtOldGap(source, offset, backlogEndOf(partition), open, read);
+            return tombstones.stopAtOldGap(source, offset, open, read);
         }
         // A table that needs every version would join later records with an older one that it has already read.
         long allowedUntil = takesTombstones.test(stage) ? 0 : backlogEndOf(partition);
@@ -412,7 +415,7 @@ public final class Inputs {
             case Result.Ok<Records>(Records records) -> {
                 InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
                 for (InputQueue queue : open) {
-                    if (guardsTombstones(layout.stageOf(partition))) {
+                    if (takesTombstones.test(layout.stageOf(partition))) {
                         queue.appendTimes().ifPresent(times -> times.onRead(records.endOffset(), askedMillis));
                     }
                     queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));

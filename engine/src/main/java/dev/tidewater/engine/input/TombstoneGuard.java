@@ -36,21 +36,20 @@ final class TombstoneGuard {
         }
     }
 
+    /** Even for a table that blocks at every gap, since an upgrade may have it accept compaction. */
+    void beginNewRanges(List<InputQueue> queues, long backlogEnd) {
+        long nowMillis = Math.min(ports.loop().wallMillis(), ports.log().nowMillis());
+        queues.forEach(queue -> queue.appendTimes().ifPresent(times -> times.beginIfNew(backlogEnd, nowMillis)));
+    }
+
     /** @param queues the partition's, of which any may take the read */
-    Result<Records> stopAtOldGap(
-            Partition source, long offset, long backlogEnd, List<InputQueue> queues, Result<Records> read) {
-        long wallMillis = ports.loop().wallMillis();
-        long brokerMillis = ports.log().nowMillis();
-        for (InputQueue queue : queues) {
-            queue.appendTimes().ifPresent(times -> times.beginIfNew(backlogEnd, Math.min(wallMillis, brokerMillis)));
-        }
+    Result<Records> stopAtOldGap(Partition source, long offset, List<InputQueue> queues, Result<Records> read) {
+        long nowMillis = Math.max(ports.loop().wallMillis(), ports.log().nowMillis());
         return Gaps.stopAtObjection(offset, read, flaw -> {
             List<InputQueue> takers = queues.stream()
                     .filter(queue -> queue.readOffset() >= offset && queue.readOffset() < flaw.until())
                     .toList();
-            return flaw.isRemoval() && !takers.isEmpty()
-                    ? objectTo(flaw, source, takers, Math.max(wallMillis, brokerMillis))
-                    : Optional.empty();
+            return flaw.isRemoval() && !takers.isEmpty() ? objectTo(flaw, source, takers, nowMillis) : Optional.empty();
         });
     }
 

@@ -9,6 +9,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
@@ -16,10 +17,12 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -52,6 +55,26 @@ class CompactedTableTest {
     class AJoinAsOfEventTime extends Tariffs {
         AJoinAsOfEventTime() {
             super(CompactedTableTest::joinAsOf);
+        }
+
+        /** Code that accepts compaction, which is the way out of a block, goes by that. */
+        @Test
+        void keepsTheAgeOfWhatItHasYetToRead() {
+            List<Long> times = new ArrayList<>();
+            for (SimPartition journal : cluster.kafka().partitions(Cluster.TOPICS.journal())) {
+                journal.showRecords((_, record) -> {
+                    if (JournalRecord.FORMAT
+                                    .decodeIfOurs(record.value(), 0, record.value().length)
+                                    .orElse(null)
+                            instanceof JournalRecord.Commit commit) {
+                        commit.restatement().stream()
+                                .flatMap(restated -> restated.checkpoints().stream())
+                                .forEach(checkpoint -> times.add(checkpoint.unreadSinceMillis()));
+                    }
+                });
+            }
+
+            assertThat(times).anyMatch(millis -> millis > world.timeline().wallMillis() - 30_000);
         }
 
         @Test
