@@ -102,6 +102,23 @@ class KafkaLossesTest extends StagedCounts {
         assertRight(4);
     }
 
+    @Test
+    void aRecoveryIsNotRefusedForATrimThatTheCopyCouldNotHearOf() {
+        Machine spare = cluster.addWorker("spare");
+        pass(20);
+        Runnable mend = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        spare.kill();
+        pass(3 * scenario.settings().collectionInterval().toSeconds() + 10);
+        cluster.controllers().forEach(Machine::kill);
+        mend.run();
+
+        recoverFromAnEmptyControlLog();
+        count(1);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
     private List<String> copies() {
         return cluster.store().names().stream().filter(ControlCopies::isCopy).toList();
     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker of the results throws at any that is repeated, whichever job publishes it. */
 class StopAtSavepointTest extends StagedTallies {
@@ -72,6 +75,28 @@ class StopAtSavepointTest extends StagedTallies {
 
         assertThat(published()).as("results that the next job publishes too").isEqualTo(published);
         assertThat(problems()).contains("has stopped for good at savepoint " + id);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 320, 1_000, 1_500, 2_000, 3_000, 5_000})
+    void aStopDuringWhichTheJournalIsLostEitherHoldsOrIsUndone(int afterMillis) {
+        senders.start();
+        world.timeline().runFor(Timeline.SECONDS);
+        SavepointId id = begin(true);
+        world.timeline().runFor(afterMillis * Timeline.MILLIS);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        await(() -> problems().contains("replace-journal"));
+
+        operator.client().remedy(new Remedy.ReplaceJournal(), true, _ -> {});
+        world.timeline().runFor(30 * Timeline.SECONDS);
+
+        senders.pause(true);
+        assertThat(problems()).doesNotContain("journal");
+        if (phaseOf(id) != SaveStatus.Phase.FAILED) {
+            assertThat(problems()).contains("has stopped for good at savepoint " + id);
+            assertThat(startFrom(originOf(id))).isEmpty();
+        }
+        serveEveryKey();
     }
 
     @Test
