@@ -80,7 +80,8 @@ final class JsonInputs extends BeanDeserializerModifier {
         boolean hasNames = plain instanceof EnumDeserializer
                 && !indexesEnums
                 && !config.isEnabled(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-                && bean.findJsonValueAccessor() == null
+                && (bean.findJsonValueAccessor() == null
+                        || bean.findJsonValueAccessor().getRawType() == String.class)
                 && !isNumeric(bean.findExpectedFormat());
         return hasNames ? new Constants(plain) : plain;
     }

@@ -85,8 +85,10 @@ final class JsonLosses {
         }
 
         private @Nullable String lossInParts(Object written, Object read) {
-            if (comparatorOf(written) != null && comparatorOf(read) == null && isSorted(read)) {
+            if (comparatorOf(written) != null && comparatorOf(read) == null) {
                 return " would lose its comparator";
+            } else if (written instanceof PriorityQueue<?> && !(read instanceof PriorityQueue<?>)) {
+                return " would no longer be a priority queue, so declare it as one";
             } else if (written instanceof Optional<?> one && read instanceof Optional<?> other) {
                 return lossIn(one.orElse(null), other.orElse(null));
             } else if (written instanceof Collection<?> one && read instanceof Collection<?> other) {
@@ -116,7 +118,8 @@ final class JsonLosses {
                 keepsOrder = ordered.computeIfAbsent(field, JsonLosses::hasOrderedMap);
                 String loss = lossIn(valueOf(field, written), valueOf(field, read));
                 keepsOrder = outerKeepsOrder;
-                if (loss != null) {
+                // A getter may give a default for null, which is then stored.
+                if (loss != null && !(valueOf(field, written) == null && areWrittenAlike(written, read))) {
                     return "." + field.getName() + loss;
                 }
             }
@@ -225,13 +228,13 @@ final class JsonLosses {
         }
     }
 
+    private boolean areWrittenAlike(Object one, Object other) {
+        return mapper.<JsonNode>valueToTree(one).equals(mapper.valueToTree(other));
+    }
+
     private static boolean hasOrderedMap(Field field) {
         String declared = field.getGenericType().getTypeName();
         return declared.contains("java.util.LinkedHashMap") || declared.contains("java.util.SequencedMap");
-    }
-
-    private static boolean isSorted(Object value) {
-        return value instanceof SortedSet<?> || value instanceof SortedMap<?, ?> || value instanceof PriorityQueue<?>;
     }
 
     /** Null for the natural order too. */

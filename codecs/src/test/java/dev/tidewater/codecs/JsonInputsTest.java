@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -244,6 +245,34 @@ class JsonInputsTest {
                 .isEqualTo(new Use(Tariff.DAY, EnumSet.of(Tariff.NIGHT), Tariff.NIGHT));
         assertBad(Use.class, "{'tariff':1}");
         assertBad(Use.class, "{'all':[1]}");
+    }
+
+    enum Named {
+        DAY,
+        NIGHT;
+
+        @JsonValue
+        String code() {
+            return name().substring(0, 1);
+        }
+    }
+
+    enum Numbered {
+        DAY,
+        NIGHT;
+
+        @JsonValue
+        int code() {
+            return this == DAY ? 10 : 20;
+        }
+    }
+
+    @Test
+    void norIsItThatOfAnEnumWhoseCodesAreText() {
+        record Use(Named named, Numbered numbered) {}
+
+        assertThat(read(Use.class, "{'named':'N','numbered':20}")).isEqualTo(new Use(Named.NIGHT, Numbered.NIGHT));
+        assertBad(Use.class, "{'named':1}");
     }
 
     private static <T> T read(Class<T> type, String json) {

@@ -17,7 +17,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -199,6 +202,36 @@ class JsonLossesTest {
         assertThat(JsonCodec.of(Unordered.class).encode(new Unordered(backwards)))
                 .isNotEmpty();
         assertThat(JsonCodec.of(Peaks.class).encode(new Peaks(new TreeSet<>(Set.of(1L)))))
+                .isNotEmpty();
+    }
+
+    public static class Defaulted {
+        private String plan;
+
+        public String getPlan() {
+            return plan == null ? "basic" : plan;
+        }
+
+        public void setPlan(String plan) {
+            this.plan = plan;
+        }
+    }
+
+    @Test
+    void aNullThatItsGetterGivesADefaultForIsNoLoss() {
+        assertThat(JsonCodec.of(Defaulted.class).encode(new Defaulted()))
+                .asString()
+                .contains("basic");
+    }
+
+    @Test
+    void anOrderIsLostTooWhereTheFieldIsDeclaredByAnInterface() {
+        record Top(Queue<Long> readings) {}
+        record Sums(Map<String, Long> byName) {}
+
+        assertRefused(Top.class, new Top(new PriorityQueue<>(List.of(9L, 8L))), "priority");
+        assertRefused(Sums.class, new Sums(new TreeMap<>(String.CASE_INSENSITIVE_ORDER)), "its comparator");
+        assertThat(JsonCodec.of(Sums.class).encode(new Sums(new TreeMap<>(Map.of("a", 1L)))))
                 .isNotEmpty();
     }
 
