@@ -67,7 +67,40 @@ These read whole meters as they move, with skewed traffic, which is where [calls
 
 ## A comparison that gave no figures
 `grow-shrink-kill` was also tried with `6bfbb9f` and `e0c7340`. The host held the processors back for 840 to 2,060 processor-seconds in each run, and five of the six were ended at a limit of 160 s, among them all three of the new build.
-The one that finished was of the old build, and added 613 ms. So the fixes after `1e2fa92` have not been timed.
+The one that finished was of the old build, and added 613 ms. The next section repeats it with a later build.
+
+## The last fixes
+These compare `6bfbb9f` with builds that have all but the last few small fixes. Every answer was right.
+
+    ./tidewater bench grow-shrink-kill --import --steady 8s --window 8s --tail 2s --control 0s --bill 200
+
+| | `6bfbb9f` | `074ac4ce` |
+| --- | --- | --- |
+| p99 added by the worse rescale, ms | 32, 16, 16 | 24, 18, 21 |
+| steady p99, ms | 39, 43, 43 | 42, 44, 43 |
+| longest wait after a kill, ms | 467, 452, 427 | 713, 786, 780 |
+| longest wait in the first seconds, from a cold cache, ms | 870, 505, 451 | 726, 792, 877 |
+
+**A rescale keeps its 500 ms, and a failover takes about 0.3 s longer.**
+
+    ./tidewater bench throughput --history 96 --drain 10s --hold 0s
+
+| | `6bfbb9f` | `2c11d9d9` |
+| --- | --- | --- |
+| events a worker CPU-second, draining | 95,000, 180,000, 184,000 | 121,000, 152,000, 150,000 |
+
+The host held the processors back for 375 processor-seconds in the first old run, and for 497 in the last new one. **By the medians, throughput has fallen by about a sixth.** These runs are short, and their JVMs are not fully warm.
+
+    ./tidewater bench nexmark-q5 --steady 8s --window 8s --tail 2s --control 0s
+
+| | `6bfbb9f` | `6c1bc1d2` |
+| --- | --- | --- |
+| p99 added by the worse rescale, ms | -23, 29, 37 | 53, 213, -23 |
+| steady p99, ms | 429, 425, 477 | 612, 608, 702 |
+
+An earlier comparison, with `2c11d9d9`, had a steady p99 of 419, 532 and 409 ms against 712, 616 and 665. Each run has only about 25 results.
+**A rescale keeps its 500 ms, but the results of this job of several stages come about 0.2 s later.** The benchmark also wants a steady p99 under 500 ms, so it calls its promise broken in all six new runs, and in one of the six old ones. We have not traced which fix costs that.
 
 ## Not measured
-We have not measured throughput, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.
+We have not measured the other NEXMark queries, a rescale during a backlog, two-core machines, 10 GB a worker, or what [reading each JSON value back](bug-TK4-json-without-its-fields.md) costs a job that keeps its state in `JsonCodec`.
+A load with many more misses in a move than these is the likeliest to miss the promise.
