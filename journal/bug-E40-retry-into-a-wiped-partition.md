@@ -18,4 +18,4 @@ It costs one round trip for each retry of an unanswered write. No format has cha
 `RetryAfterAWipeTest.aPartitionThatWasEmptiedAndMovedBlocksAndDoesNotGetTheBatchTwice` fails without the fix. Its two controls need no operator.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester read the change and found nothing. A run of `tidewater chaos` on Kafka 3.9 with a deposed broker, a reassignment and a purged output passed, with seed 10303.

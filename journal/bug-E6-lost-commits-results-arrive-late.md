@@ -66,3 +66,6 @@ The waits of 304 and 316 s end with no operator, as PR41 promises, but they are 
 
 Sending the successor's first real batch under the old producer id was reasoned through, and not built. A broker takes a batch with the same sequence and count for a copy and acknowledges it, so every successor would have to read back which batch was written.
 And it protects no partition to which no successor writes, where a result of the lost commit would still appear.
+
+A new tester, on real processes, killed a worker together with the leader of its journal, and then sent the old producer's next batch to every output partition. Kafka 4.4 refused all 260, and 3.9 all 180. In two rounds the worker had committed after the election, so no fence was due. A tail was not really lost in those runs.
+Fences go to a broker one at a time, so by reading a transaction coordinator that is slow or cut off can hold up the failover of a wide job.

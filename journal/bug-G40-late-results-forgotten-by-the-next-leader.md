@@ -17,3 +17,6 @@ after an election, the rest wait for up to those ten minutes. The control log ha
 
 ## Test
 `WideOutputsTest.aLateResultInAnyPartitionIsReportedByTheNextLeaderAndOnlyOnce` found no problem in `status` without the fix. `LoggedTailsTest` fills the room, and measures the restatement. No test has a failover that waits for room.
+
+## Attacked
+A new tester read the change and found nothing. No run was wide enough to meet the limit.

@@ -49,3 +49,5 @@ Take two runs that end with the same output, in one leader epoch: a result at of
 
 Once the term has ended and its journal is trimmed, the control log and the output are the same in both runs when this build first starts. So it must either report a loss in the first or miss the one in the second, and no wait helps, since it all happened before.
 The same holds for the results of release 0.1, which made no receipts at all. `EarlierReceiptsTest.aStrangersRecordDoesNotHideALossFromBeforeTheFirstLook` stages the second run, and is expected to fail.
+
+A new tester, on real processes, upgraded a job on three brokers of Kafka 3.9, and met no stall. Receipts that name no batch were not staged.

@@ -18,3 +18,6 @@ An instant whose results pass 256 KiB now takes several calls, and its remaining
 
 ## Test
 `LargeInstantsTest.aJoinAsOfMayMakeALargeResultOfEachSmallRecord`, `soMayAnIntervalJoinOfEachSmallPair` and `eachSmallRecordMayRewriteALargeAggregate` fail without the fix.
+
+## Attacked
+A new tester, on real processes, ran 3,997 pairs of 20 kB with a window behind them, and an ordered aggregate of 40 kB, through two kills and two rescales. All were exact. Both first cases now give 2,000 results of 2,000.

@@ -17,3 +17,7 @@ A worker can now be over its budget by the spans of two epochs, and not one.
 
 ## Test
 `SpanBudgetTest` has one case for each rule, and both fail without the fix.
+
+## Attacked
+The first script was run twice with the fix, and caught up with every result right. The second run, by a new tester, met 46 trimmed spans. The first met none, and took 376 s to catch up.
+With a transfer rate fixed at 100 KiB/s, released epochs still spend it on spans that nobody needs. That costs time, and has not been mended.

@@ -16,3 +16,6 @@ The first timer of a job from a savepoint now waits for a heartbeat, and for the
 
 ## Test
 `TableLoadWithTimersTest.theStreamWaitsForRowsThatCameAfterTheJobBegan` and `soItDoesInAJobFromASavepointWhoseTimersAreNotDue` fail without the fix. `aTimerFromASavepointFiresThoughTheStreamHasNoInput` checks that the wait still ends.
+
+## Attacked
+A new tester, on real processes, put a change of key, idleness and a function before the join, and no order of 1,000 lacked its row. A silent stream that waited stalled neither later windows, nor a chained join, nor a savepoint, and a restored timer fired. The first case now has no order without its row.

@@ -19,4 +19,4 @@ A job that has already made such a change must add `withLossyUpgrades()` when it
 `AvroResolutionsTest`. Run again on real processes, both upgrades were refused, and the values stayed.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, tried an upgrade of an enum, and 18 pairs of schemas on the codec alone. They held.

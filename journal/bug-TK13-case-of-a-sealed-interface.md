@@ -18,4 +18,4 @@ A client that compares such answers as text sees one more field.
 `ImportedFieldsTest.theCaseOfASealedInterfaceIsShownAndCanBeGiven` and `aDeepRecordIsShownToItsEnd`. Run again on real processes, the two keys had different answers.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first read, which held.

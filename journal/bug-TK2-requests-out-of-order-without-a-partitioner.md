@@ -20,3 +20,6 @@ A call that does not wait costs nothing more. No format has changed.
 ## Test
 `UnpartitionedRequestsTest.aKeyHasOneRequestOpenAtATimeWhileOtherKeysGoOn`, `aMoveWaitsForAKeysOpenRequest` and `aNewOwnerWaitsOutTheRequestsOfOneThatWasFenced` fail without the fix.
 `recordsWithNoKeyAskTogether` checks what has not changed.
+
+## Attacked
+A new tester, on real processes, checked 6,018 requests through faults and bad records, and requests of 12 s across a move and a kill. None overlapped or overtook another of its key.

@@ -19,4 +19,4 @@ A hand-written codec that could write and read null can no longer be given it th
 `NullValuesTest` and `JsonCodecTest.writesNoNull`. Run again on real processes, the offending event blocked, and the upgrade to mended code gave all results, for state and between stages.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, tried null in state and between stages, and then mended code. That held.

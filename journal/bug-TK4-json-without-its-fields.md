@@ -29,3 +29,5 @@ Where an `Object` is declared, a record may come back as a map. An output with s
 
 ## Attacked
 Four losses passed the comparison, which is [TA3](bug-TA3-json-losses-that-passed.md).
+
+A new tester, on real processes, reran the first case, which held. Twelve more shapes of state, tried on the codec alone, led to [TA3](bug-TA3-json-losses-that-passed.md).

@@ -25,3 +25,5 @@ until the field is boxed or has `@JsonSetter(nulls = Nulls.SKIP)`. The cost in s
 
 ## Attacked
 It refused two kinds of sound record, which is [TA2](bug-TA2-sound-json-inputs-refused.md).
+
+A new tester, on real processes, reran the first cases, which held. About 40 more inputs, tried on the codec alone, led to [TA2](bug-TA2-sound-json-inputs-refused.md). A class with `@JsonMerge`, or one that is shaped as an array, still reads a missing primitive as 0.

@@ -14,3 +14,6 @@ It covers only the decoding of the key. A `BadRecordException` from the view dec
 
 ## Test
 `JobErrorsTest.aViewWhoseAnswerACodecRefusesDoesNotSayThatTheKeyHasNoState` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held, and found nothing more by reading.

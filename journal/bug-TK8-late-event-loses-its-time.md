@@ -18,4 +18,4 @@ It costs about 30 bytes for each such record. An original's own header of that n
 `RejectsTimeTest` fails without the fix. In the first reproduction, run again on real processes, the late record had its time.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, which held, and found nothing more by reading.

@@ -17,3 +17,6 @@ The savepoint is complete before any new worker starts. If that worker cannot st
 ## Test
 `SavepointsIT.theOldCodeStartsFromTheSavepointOfAnUpgradeThoughTheJobWasAWorkerShort` and `anUpgradeOfAJobWithNoWorkerSaysThatItCanTakeNoSavepoint` fail without the fix. The same class shows that three refused upgrades leave no savepoint, and that an interrupted one leaves exactly one.
 The tester's case was run again, and the old code started from the savepoint.
+
+## Attacked
+A new tester, on real processes, reran the first case, and gave a local cluster ten commands among kills, with 37,000 events. That held.

@@ -23,4 +23,4 @@ It costs a field in the control log and one in the order, which older builds ski
 The first reproduction was run again on real processes, with the new option. One order let all eleven windows come. The one that had been open counted 222 for 200.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, passed all repeats with one order, across a restart of every node. Closed windows were unchanged, and the open one counted 222 for 200, as the remedy warns.

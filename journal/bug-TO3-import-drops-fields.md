@@ -26,3 +26,5 @@ An export of an earlier build has no `writers`, so only its fields are checked: 
 
 ## Attacked
 A time to live could still change its clock, which is [TA1](bug-TA1-import-changes-a-clock.md).
+
+A new tester, on real processes, tried misspelt, renamed and revived fields, and a correct edit. They held, but an import could still change a clock, which is [TA1](bug-TA1-import-changes-a-clock.md).

@@ -19,3 +19,5 @@ The schema notes the clock of each state that expires. An upgrade or a start fro
 
 ## Attacked
 A job whose workers were moved to this build before its controllers had no clock noted, which is [TA5](bug-TA5-clock-that-was-never-noted.md).
+
+A new tester, on real processes, tried a direct start, an import and three orders of changing builds, and found [TA1](bug-TA1-import-changes-a-clock.md) and [TA5](bug-TA5-clock-that-was-never-noted.md).

@@ -21,3 +21,6 @@ An event that the old job would have found late within the backlog is now counte
 
 ## Test
 `CopiedBacklogIT` sends one partition's backlog after the other's, and copies two partitions to three. Without the fix its windows lacked about half of the keys. The tester's three cases were run again, and counted 440 events of 440.
+
+## Attacked
+A new tester, on real processes, copied 4 partitions to 6 and to 5, with a window in a second stage and a worker killed. All 60,000 events counted each time. A second copy in the middle of such a backlog was not tried.

@@ -16,4 +16,4 @@ The abandoned cells have `"abandoned":true`. An import takes them as bytes under
 `ImportedFieldsTest.cellsFromBeforeATimeToLiveStayApartFromTheLiveOnes`. Run again on real processes, the unedited export was imported.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, added and removed a time to live, with two imports each. That held.

@@ -18,3 +18,7 @@ A stop now waits while an output's partition is offline, and `savepoint delete` 
 
 ## Test
 `StopAtSavepointTest.soDoesOneThatFindsNoNoteOfTheJobThatTookOver` fails without the fix. `aStopThatWaitsForTheEndOfAnOutputCanBeGivenUp` has the new wait.
+
+## Attacked
+A new tester, on real processes, reran the three first cases, which are now refused. Four stops in a row under load, with a worker killed, a controller killed and a broker paused, met no false refusal.
+By reading, two jobs that start from a savepoint and from its backup before either has published are both let through, as they would be with no savepoint at all.

@@ -13,3 +13,6 @@ If the cluster is running and everything else is the same, `up` keeps both optio
 
 ## Test
 `SavepointsIT.upGoesOnWithARunningClusterThoughItLeavesOutWhatWasVouchedFor` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, and gave a local cluster ten commands among kills, with 37,000 events. That held.

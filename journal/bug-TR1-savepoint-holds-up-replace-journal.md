@@ -14,3 +14,6 @@ The remedy now also fails a savepoint that has yet to copy a part with spans. Th
 
 ## Test
 `SavepointWithoutJournalTest.norDoesOneWhosePartsAreStillInTheOldJournal` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case with seed 10301, and the job went on. A savepoint with no worker to copy it still held the remedy up, which is [TD1](bug-TD1-savepoint-with-no-copier.md).

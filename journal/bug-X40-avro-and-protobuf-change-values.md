@@ -24,3 +24,5 @@ A `double` in an Avro `float` is still rounded, and a `Utf8` or a `ByteString` t
 
 ## Attacked
 Three more losses passed, which is [TA4](bug-TA4-avro-losses-that-passed.md).
+
+A new tester, on real processes, tried Avro's maps, fixed types and numbers, and found [TA4](bug-TA4-avro-losses-that-passed.md).

@@ -43,3 +43,6 @@ A hung call has two more fields and a report has one. A worker of an earlier bui
 
 A controller's crash cannot part a restored job from its savepoint's list of such records. They are decided in one turn of the loop, and so are one record of the control log.
 `rangesAgreeOnWhatIsLateInAJobThatStartsFromASavepoint` checks that. The limit on hung calls could drop such a record, which is [Y40](bug-Y40-too-many-hangs-change-what-is-late.md).
+
+## Attacked
+A new tester, on real processes, had all workers hang and had one hang, also during a rescale, a savepoint and the death of the leader. The ranges agreed each time. A range that waits for the decision also says, wrongly, that it waits for Kafka to answer a read. A store that is down was not tried.

@@ -18,3 +18,6 @@ It costs availability: from the 257th such record on, a hang stops its whole par
 
 ## Test
 `DeadlyDryCallsTest.rangesAgreeOnWhatIsLateAfterMoreHangsThanTheLogKeeps` has 16 of 20 events late without the fix, and none with it.
+
+## Attacked
+A new tester, on real processes, had 12 records hang in a row, which held. The limit of 256 was not reached.
