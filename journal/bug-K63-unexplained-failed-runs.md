@@ -1,6 +1,6 @@
 # K63. Failed fault runs that have no explanation
 
-**Open.** Rank check, weak check. Seven runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
+**Open.** Rank check, weak check. Eight runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -29,6 +29,11 @@ The last stages were still behind at the limit, and did ten times as much a seco
 
 **It does not explain seed 9404.** Its workers logged three stalls in the drill, of 0.8 s in all. One of them published almost nothing for over a minute, which is [E20](bug-E20-silence-when-commits-slow-down.md).
 After that, two outputs took only small batches, about one in five seconds. The 378 late results of seed 5 may have had the same cause.
+
+### On two cores
+The README's two commands were run from a fresh clone of `2c11d9d9`, on two cores of a machine whose other cores were full. The demo passed in under three minutes, with the build.
+Of the 77 groups of tests, 75 had ended after 82 minutes, and the run was then stopped in the two long searches of seeds. One test **failed**: the shop run of `ChaosIT` missed P5, with 3,214 results not come 120 s after its storm.
+Starvation very likely explains that. The cores were 100% busy with the run, and 42 of the 120 s had gone before a restarted controller led. The results came later, and every answer was right.
 
 ## Fix
 Every run of `tidewater chaos` now records each second how busy its cores were, and how much of that was its own work. The verdict gives both for the whole run, and for the wait of each goal that was missed.
