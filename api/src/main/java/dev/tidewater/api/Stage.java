@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmsUp whether spare workers may run it on samples of the input
  * @param onLate is given the events that go to the late topic
  * @param startsAfter the stages that must have caught up before this one does anything in a new job
+ * @param needsWholeBacklog whether even what compaction removed from a new job's backlog is a loss
  */
 public record Stage<K, V>(
         String name,
@@ -36,7 +37,8 @@ public record Stage<K, V>(
         KeyedFunction<K, V> function,
         @Nullable TimerFunction<K> onTimer,
         @Nullable KeyedFunction<K, V> onLate,
-        List<String> startsAfter) {
+        List<String> startsAfter,
+        boolean needsWholeBacklog) {
 
     public Stage {
         startsAfter = List.copyOf(startsAfter);
@@ -83,6 +85,7 @@ public record Stage<K, V>(
         private Partitioner partitioner = Partitioner.MURMUR2;
         private boolean takesTombstones;
         private boolean acceptsCompaction;
+        private boolean needsWholeBacklog;
         private OnFailure onFailure = OnFailure.HOLD;
         private @Nullable EventTime<V> eventTime;
         private @Nullable String deadLetterTopic;
@@ -128,6 +131,15 @@ public record Stage<K, V>(
          */
         public Builder<K, V> acceptingCompaction() {
             this.acceptsCompaction = true;
+            return this;
+        }
+
+        // Keeps a new job from using a row whose later version is gone. Off by default, since the job could then not
+        // start on a topic that has been compacted, and joinAsOf asks for it by itself. Turn it on for a stage of your
+        // own that needs every version. No gain was measured. See journal/bug-TE1-as-table-in-a-backlog.md.
+        /** Blocks even where compaction has removed a record from before the job was created, unless it is {@link #acceptingCompaction}. */
+        public Builder<K, V> needingWholeBacklog() {
+            this.needsWholeBacklog = true;
             return this;
         }
 
@@ -196,10 +208,16 @@ public record Stage<K, V>(
 
         /**
          * Is given each event that goes to the {@linkplain EventTime#lateTo late topic}, with the earliest timestamp that is not
-         * late. This is how a table's late changes reach its joins.
+         * late. This is how a table's late changes reach its joins. If there are several such functions, each is called in turn.
          */
         public Builder<K, V> onLate(KeyedFunction<K, V> onLate) {
-            this.onLate = onLate;
+            KeyedFunction<K, V> earlier = this.onLate;
+            this.onLate = earlier == null
+                    ? onLate
+                    : (key, value, context) -> {
+                        earlier.process(key, value, context);
+                        onLate.process(key, value, context);
+                    };
             return this;
         }
 
@@ -260,7 +278,8 @@ public record Stage<K, V>(
                     expiry.aroundEvents(function),
                     expiry.aroundTimers(onTimer),
                     onLate == null ? null : expiry.aroundEvents(onLate),
-                    List.copyOf(startsAfter))));
+                    List.copyOf(startsAfter),
+                    needsWholeBacklog)));
         }
     }
 }

@@ -78,6 +78,7 @@ final class Inspection {
                             onTimer.onTimer(key, timer, context);
                         },
                 stage.onLate(),
-                stage.startsAfter());
+                stage.startsAfter(),
+                stage.needsWholeBacklog());
     }
 }

@@ -12,6 +12,10 @@ final class Branches<K, V> implements Sink<K, V> {
         sinks.add(sink);
     }
 
+    boolean isEmpty() {
+        return sinks.isEmpty();
+    }
+
     @Override
     public void accept(K key, V value, Context context) {
         int before = sinks.size() > 1 ? Fingerprint.of(value) : 0;

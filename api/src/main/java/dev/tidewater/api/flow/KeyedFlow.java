@@ -85,7 +85,7 @@ public final class KeyedFlow<K, V> {
                 new KeyedFlow<>(changes, inTimeOrder),
                 new KeyedFlow<>(changes.withLate(), inTimeOrder),
                 timing,
-                () -> {});
+                () -> route.feeds().forEach(feed -> feed.stage().needWholeBacklog()));
     }
 
     /**

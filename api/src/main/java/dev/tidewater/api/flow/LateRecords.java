@@ -22,10 +22,21 @@ record LateRecords<K, V>(
     }
 
     <N> LateRecords<N, V> keepingValues(Function<Sink<N, V>, Sink<K, V>> step) {
-        return new LateRecords<>(sink -> attach.accept(step.apply(sink)), timedByField, timeField);
+        return new LateRecords<>(after(step), timedByField, timeField);
     }
 
     <R> LateRecords<K, R> changingValues(Function<Sink<K, R>, Sink<K, V>> step) {
-        return new LateRecords<>(sink -> attach.accept(step.apply(sink)), timedByField, null);
+        return new LateRecords<>(after(step), timedByField, null);
+    }
+
+    /** A step runs once for a record, however many sinks follow it, since it may change that record in place. */
+    private <N, R> Consumer<Sink<N, R>> after(Function<Sink<N, R>, Sink<K, V>> step) {
+        Branches<N, R> next = new Branches<>();
+        return sink -> {
+            if (next.isEmpty()) {
+                attach.accept(step.apply(next));
+            }
+            next.add(sink);
+        };
     }
 }

@@ -71,6 +71,11 @@ final class StagePlan<K, V> {
         needsEveryRecord = true;
     }
 
+    void needWholeBacklog() {
+        senders.forEach(StagePlan::needWholeBacklog);
+        builder.needingWholeBacklog();
+    }
+
     /** How many internal topics lie on the longest way here. */
     int depth() {
         return senders.stream().mapToInt(sender -> sender.depth() + 1).max().orElse(0);

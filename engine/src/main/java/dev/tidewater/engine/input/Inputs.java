@@ -74,6 +74,7 @@ public final class Inputs {
     private final InputBudget budget;
     private final TombstoneGuard tombstones;
     private IntPredicate takesTombstones = _ -> false;
+    private IntPredicate needsWholeBacklog = _ -> false;
     private Layout layout;
     private long loanTickets;
     private long serial;
@@ -122,6 +123,11 @@ public final class Inputs {
     /** Says which stages take tombstones. Even if they accept compaction, they do not accept the loss of one. */
     public void guardTombstonesOf(IntPredicate stages) {
         takesTombstones = stages;
+    }
+
+    /** Says which others have no allowance for gaps in a new job's backlog. */
+    public void guardBacklogsOf(IntPredicate stages) {
+        needsWholeBacklog = stages;
     }
 
     private boolean guardsTombstones(int stage) {
@@ -402,7 +408,7 @@ public final class Inputs {
             return tombstones.stopAtOldGap(source, offset, open, read);
         }
         // A table that needs every version would join later records with an older one that it has already read.
-        long allowedUntil = takesTombstones.test(stage) ? 0 : backlogEndOf(partition);
+        long allowedUntil = takesTombstones.or(needsWholeBacklog).test(stage) ? 0 : backlogEndOf(partition);
         long countsFrom = acceptsCompaction.test(stage) ? Long.MAX_VALUE : allowedUntil;
         return Gaps.stopAtRemoved(source, offset, countsFrom, read);
     }

@@ -66,7 +66,8 @@ public final class AbandonedTimers {
                 new Filter<>(
                         onTimer, stage.states().stream().map(StateSpec::name).toList(), abandoned),
                 stage.onLate(),
-                stage.startsAfter());
+                stage.startsAfter(),
+                stage.needsWholeBacklog());
     }
 
     private static boolean belongsToAny(Timer timer, List<String> states) {

@@ -153,6 +153,7 @@ final class WorkerTerm implements Exchange.Handler {
                 () -> committer.earliestMillis(clock.lowestMillis()),
                 this::wake);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
+        inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         Stages stages = new Stages(
                 job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(

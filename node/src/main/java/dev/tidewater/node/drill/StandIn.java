@@ -86,7 +86,8 @@ final class StandIn {
                 stage.function(),
                 stage.onTimer(),
                 stage.onLate(),
-                List.of());
+                List.of(),
+                false);
     }
 
     private static void process(Long key, Long millis, Context context) {

@@ -9,9 +9,12 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,6 +44,51 @@ class LateRowsTest {
                 .containsExactly("200,ANN,NEW", "300,BOB,NEW");
         assertThatThrownBy(() -> join(rows -> shout(rows).byKey(Codecs.STRING).asTable()))
                 .hasMessageContaining("asTable(row -> itsTime)");
+    }
+
+    @Test
+    void itIsMappedOnceHoweverManyJoinsUseTheTable() {
+        List<String> mapped = new ArrayList<>();
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Table<String, String> table = pipeline.from(topic("rows"))
+                    .map(row -> {
+                        mapped.add(row);
+                        return row;
+                    })
+                    .byKey(Codecs.STRING)
+                    .asTable();
+            KeyedFlow<String, String> orders = pipeline.from(topic("orders")).byKey();
+            orders.join("one", table, (_, row) -> row.orElse("none")).to(Rig.OUT);
+            orders.join("two", table, (_, row) -> row.orElse("none")).to(Rig.OUT);
+        });
+
+        send(rig, "rows", "900,ann,timely");
+        send(rig, "rows", "200,ann,late");
+        send(rig, "orders", "2000,ann,book");
+
+        assertThat(rig.results()).containsExactly("ann 200,ann,late", "ann 200,ann,late");
+        assertThat(Collections.frequency(mapped, "200,ann,late"))
+                .isEqualTo(Collections.frequency(mapped, "900,ann,timely"));
+    }
+
+    @Test
+    void theAuthorsOwnFunctionForLateEventsIsStillCalled() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Stage.Builder<String, String> rows =
+                    topic("rows").writing(COPIES).onLate((key, row, context) -> context.emit(COPIES, key, row));
+            Table<String, String> table = pipeline.from(rows).byKey().asTable();
+            pipeline.from(topic("orders"))
+                    .byKey()
+                    .join("join", table, (_, row) -> row.orElse("none"))
+                    .to(Rig.OUT);
+        });
+
+        send(rig, "rows", "900,ann,timely");
+        send(rig, "rows", "200,ann,late");
+        send(rig, "orders", "2000,ann,book");
+
+        assertThat(rig.results()).containsExactly("ann 200,ann,late");
+        assertThat(rig.harness.take(COPIES)).extracting(Map.Entry::getValue).containsExactly("200,ann,late");
     }
 
     private static Flow<String, String> shout(Flow<String, String> rows) {

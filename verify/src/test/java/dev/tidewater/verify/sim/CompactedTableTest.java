@@ -174,12 +174,38 @@ class CompactedTableTest {
         }
     }
 
+    @Nested
+    class ANewJoinAsOfEventTimeWithAFlowAsItsTable extends Backlog {
+        ANewJoinAsOfEventTimeWithAFlowAsItsTable() {
+            super(joiningAFlow());
+        }
+
+        @Test
+        void blocksWhereAVersionIsGoneFromItsBacklog() {
+            interruptTheLoad();
+
+            assertThat(problems()).anyMatch(problem -> problem.contains("compaction has removed offsets"));
+        }
+    }
+
+    private static Job joiningAFlow() {
+        Pipeline pipeline = new Pipeline();
+        joinAsOf(
+                pipeline.from(topic(StagedCounts.INPUT)).byKey(),
+                pipeline.from(topic(TARIFFS)).byKey().asTable());
+        return pipeline.job();
+    }
+
     /** The table's topic has three versions of a row before the job is created. */
     abstract static class Backlog extends Tariffs {
         private boolean readsOnlyTheFirst;
 
         Backlog(BiConsumer<KeyedFlow<String, String>, Table<String, String>> use) {
             super(use);
+        }
+
+        Backlog(Job job) {
+            super(job);
         }
 
         @BeforeEach
@@ -232,7 +258,11 @@ class CompactedTableTest {
 
     abstract static class Tariffs extends StagedCounts {
         Tariffs(BiConsumer<KeyedFlow<String, String>, Table<String, String>> use) {
-            super(job(topic(TARIFFS), use));
+            this(job(topic(TARIFFS), use));
+        }
+
+        Tariffs(Job job) {
+            super(job);
         }
 
         @BeforeEach
