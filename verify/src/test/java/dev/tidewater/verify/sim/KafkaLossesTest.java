@@ -12,6 +12,7 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Weather;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
