@@ -13,8 +13,6 @@ import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,27 +46,28 @@ class LateRowsTest {
 
     @Test
     void itIsMappedOnceHoweverManyJoinsUseTheTable() {
-        List<String> mapped = new ArrayList<>();
         Rig rig = new Rig(Disruption.NONE, pipeline -> {
-            Table<String, String> table = pipeline.from(topic("rows"))
+            Table<String, byte[]> table = pipeline.from(Job.reading("rows", Codecs.STRING, Codecs.BYTES)
+                            .eventTime(
+                                    EventTime.<byte[]>ofRecords(Duration.ZERO).lateTo("late")))
                     .map(row -> {
-                        mapped.add(row);
+                        row[0] *= 10;
                         return row;
                     })
-                    .byKey(Codecs.STRING)
+                    .byKey(Codecs.BYTES)
                     .asTable();
             KeyedFlow<String, String> orders = pipeline.from(topic("orders")).byKey();
-            orders.join("one", table, (_, row) -> row.orElse("none")).to(Rig.OUT);
-            orders.join("two", table, (_, row) -> row.orElse("none")).to(Rig.OUT);
+            orders.join("one", table, (_, row) -> "costs " + row.orElseThrow()[0])
+                    .to(Rig.OUT);
+            orders.join("two", table, (_, row) -> "costs " + row.orElseThrow()[0])
+                    .to(Rig.OUT);
         });
 
-        send(rig, "rows", "900,ann,timely");
-        send(rig, "rows", "200,ann,late");
+        rig.harness.input("rows", Codecs.STRING, Codecs.BYTES).send("ann", new byte[] {2}, 900);
+        rig.harness.input("rows", Codecs.STRING, Codecs.BYTES).send("ann", new byte[] {1}, 200);
         send(rig, "orders", "2000,ann,book");
 
-        assertThat(rig.results()).containsExactly("ann 200,ann,late", "ann 200,ann,late");
-        assertThat(Collections.frequency(mapped, "200,ann,late"))
-                .isEqualTo(Collections.frequency(mapped, "900,ann,timely"));
+        assertThat(rig.results()).containsExactly("ann costs 10", "ann costs 10");
     }
 
     @Test
