@@ -9,6 +9,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
@@ -41,6 +42,52 @@ class LateRowsTest {
                 .containsExactly("200,ANN,NEW", "300,BOB,NEW");
         assertThatThrownBy(() -> join(rows -> shout(rows).byKey(Codecs.STRING).asTable()))
                 .hasMessageContaining("asTable(row -> itsTime)");
+    }
+
+    @Test
+    void itIsMappedOnceHoweverManyJoinsUseTheTable() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Table<String, byte[]> table = pipeline.from(Job.reading("rows", Codecs.STRING, Codecs.BYTES)
+                            .eventTime(
+                                    EventTime.<byte[]>ofRecords(Duration.ZERO).lateTo("late")))
+                    .map(row -> {
+                        row[0] *= 10;
+                        return row;
+                    })
+                    .byKey(Codecs.BYTES)
+                    .asTable();
+            KeyedFlow<String, String> orders = pipeline.from(topic("orders")).byKey();
+            orders.join("one", table, (_, row) -> "costs " + row.orElseThrow()[0])
+                    .to(Rig.OUT);
+            orders.join("two", table, (_, row) -> "costs " + row.orElseThrow()[0])
+                    .to(Rig.OUT);
+        });
+
+        rig.harness.input("rows", Codecs.STRING, Codecs.BYTES).send("ann", new byte[] {2}, 900);
+        rig.harness.input("rows", Codecs.STRING, Codecs.BYTES).send("ann", new byte[] {1}, 200);
+        send(rig, "orders", "2000,ann,book");
+
+        assertThat(rig.results()).containsExactly("ann costs 10", "ann costs 10");
+    }
+
+    @Test
+    void theAuthorsOwnFunctionForLateEventsIsStillCalled() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Stage.Builder<String, String> rows =
+                    topic("rows").writing(COPIES).onLate((key, row, context) -> context.emit(COPIES, key, row));
+            Table<String, String> table = pipeline.from(rows).byKey().asTable();
+            pipeline.from(topic("orders"))
+                    .byKey()
+                    .join("join", table, (_, row) -> row.orElse("none"))
+                    .to(Rig.OUT);
+        });
+
+        send(rig, "rows", "900,ann,timely");
+        send(rig, "rows", "200,ann,late");
+        send(rig, "orders", "2000,ann,book");
+
+        assertThat(rig.results()).containsExactly("ann 200,ann,late");
+        assertThat(rig.harness.take(COPIES)).extracting(Map.Entry::getValue).containsExactly("200,ann,late");
     }
 
     private static Flow<String, String> shout(Flow<String, String> rows) {
