@@ -86,6 +86,30 @@ class UnreadMergeTest {
                 .isEqualTo(byKey(sent));
     }
 
+    /** A key that is alone has no others to show how often the topic has grown. */
+    @ParameterizedTest
+    @ValueSource(strings = {"2 3 4 6", "4 6 8 12", "3 5 7 11"})
+    void aLoneKeyWithRightTimestampsIsRefusedOrCopiedInOrder(String growth) {
+        List<Integer> counts =
+                Stream.of(growth.split(" ")).map(Integer::valueOf).toList();
+        for (int key = 0; key < 500; key++) {
+            sent.clear();
+            for (int count : counts) {
+                send("k" + key, count, sent.size());
+                send("k" + key, count, sent.size());
+            }
+
+            List<ConsumerRecord<byte[], byte[]>> copies;
+            try {
+                copies = merge(counts.getFirst(), counts.getLast(), KeyOrder.PARTITIONS, this::partition);
+            } catch (KafkaSetupException refusal) {
+                assertThat(refusal).hasMessageContaining("--key-order timestamps");
+                copies = merge(counts.getFirst(), counts.getLast(), KeyOrder.TIMESTAMPS, this::partition);
+            }
+            assertThat(byKey(copies)).isEqualTo(byKey(sent));
+        }
+    }
+
     /** Each partition has its keys in an order of its own, so partitions wait for each other. */
     @Test
     void producersThatDisagreeOnThePartitionsAreOrderedByEachKeysTimestamps() {
