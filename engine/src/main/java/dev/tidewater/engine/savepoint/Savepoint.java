@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * @param inputs one for each stage; their partitions are numbered one after another in the parts' ranges
  * @param writers all code that may have written its state
  * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
- * @param publisher empty if it was imported, or taken by a build that did not keep this
+ * @param publisher empty if it was taken by a build that did not keep this; an import has at most the sizes
  * @param timeless the records that hung as their time was read, and that some parts may have passed without it
  */
 public record Savepoint(
@@ -79,6 +79,15 @@ public record Savepoint(
         public Publisher(List<String> outputs, boolean stopped) {
             this(outputs, stopped, List.of(), List.of());
         }
+
+        /** An import may have been edited, so it accounts for no output, and has stopped no job. */
+        public static Optional<Publisher> ofImport(List<OutputSize> sizes) {
+            return sizes.isEmpty() ? Optional.empty() : Optional.of(new Publisher(List.of(), false, List.of(), sizes));
+        }
+
+        public boolean isOfImport() {
+            return outputs.isEmpty() && !sizes.isEmpty();
+        }
     }
 
     /** The number of partitions that the saved job spread an output's keys over. */
@@ -110,6 +119,11 @@ public record Savepoint(
 
     /** One partition of a stage's input. */
     public record Place(Input input, int partition) {}
+
+    /** Empty if they are not known. */
+    public List<OutputSize> outputSizes() {
+        return publisher.map(Publisher::sizes).orElse(List.of());
+    }
 
     public Place placeOf(Checkpoint part) {
         int partition = part.range().partition();

@@ -48,6 +48,11 @@ public final class Import {
             return List.of();
         }
 
+        /** The numbers of partitions that the results so far were spread over, if it knows. */
+        default List<Savepoint.OutputSize> outputSizes() {
+            return List.of();
+        }
+
         /** Says that something was given at two origins. */
         String describeRepeat(StageLayout stage, byte[] key, long firstOrigin, long secondOrigin);
     }
@@ -224,7 +229,8 @@ public final class Import {
                 System.currentTimeMillis(),
                 inputs,
                 schemas,
-                parts.values().stream().flatMap(List::stream).toList());
+                parts.values().stream().flatMap(List::stream).toList(),
+                Savepoint.Publisher.ofImport(source.outputSizes()));
     }
 
     /** An export may say what wrote the state that came as bytes. Otherwise an operator must vouch for the code that first uses it. */

@@ -98,6 +98,16 @@ final class Export {
             out.writeBinary(WRITER.encode(writer));
         }
         out.writeEndArray();
+        if (!savepoint.outputSizes().isEmpty()) {
+            out.writeArrayFieldStart("outputs");
+            for (Savepoint.OutputSize size : savepoint.outputSizes()) {
+                out.writeStartObject();
+                out.writeStringField("topic", size.topic());
+                out.writeNumberField("partitions", size.partitions());
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+        }
         end();
         for (Checkpoint part : savepoint.parts()) {
             Savepoint.Place place = savepoint.placeOf(part);

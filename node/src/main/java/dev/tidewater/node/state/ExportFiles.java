@@ -8,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.node.importing.Cell;
@@ -59,6 +60,9 @@ public final class ExportFiles implements Import.Source {
 
     /** By the origin of their export's first line, so that all shards have them in one order. */
     private final Map<Long, List<JobSchema>> writers = new ConcurrentSkipListMap<>();
+
+    /** Of several exports the lowest counts, since that makes a job wait if any of them would. */
+    private final Map<String, Integer> outputSizes = new ConcurrentSkipListMap<>();
 
     private @Nullable ExportedRanges ranges;
 
@@ -123,6 +127,13 @@ public final class ExportFiles implements Import.Source {
     @Override
     public List<JobSchema> writers() {
         return writers.values().stream().flatMap(List::stream).toList();
+    }
+
+    @Override
+    public List<Savepoint.OutputSize> outputSizes() {
+        return outputSizes.entrySet().stream()
+                .map(size -> new Savepoint.OutputSize(size.getKey(), size.getValue()))
+                .toList();
     }
 
     @Override
@@ -194,7 +205,10 @@ public final class ExportFiles implements Import.Source {
     private Optional<Placed> read(ExportLine line, long origin, Import into) {
         String type = line.text("type");
         switch (type) {
-            case "savepoint" -> readHeader(line, origin);
+            case "savepoint" -> {
+                readHeader(line, origin);
+                readOutputSizes(line);
+            }
             case "end" -> {
                 unendedExports.decrementAndGet();
                 announcedCells.add(line.number("cells"));
@@ -307,6 +321,19 @@ public final class ExportFiles implements Import.Source {
             stage.noteKeptBytes(name);
         }
         return Optional.of(Cell.of(key, state, subKey, bytes, line.optionalNumber("expires"), origin));
+    }
+
+    private void readOutputSizes(ExportLine header) {
+        if (header.fields().get("outputs") instanceof List<?> outputs) {
+            for (Object each : outputs) {
+                ExportLine output = ExportLine.of(each);
+                long partitions = output.number("partitions");
+                if (partitions < 1 || partitions > Integer.MAX_VALUE) {
+                    throw new IllegalArgumentException("an output cannot have " + partitions + " partitions");
+                }
+                outputSizes.merge(output.text("topic"), (int) partitions, Math::min);
+            }
+        }
     }
 
     private static byte[] positionOf(ExportLine line) {

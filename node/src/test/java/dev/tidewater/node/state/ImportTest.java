@@ -206,6 +206,27 @@ class ImportTest {
     }
 
     @Test
+    void theSizesOfOutputsComeBackButNothingElseAboutWhatWasPublished() throws IOException {
+        Savepoint made = generate("made", ImportTest::everyKind);
+        List<Savepoint.OutputSize> sizes =
+                List.of(new Savepoint.OutputSize("bills", 1), new Savepoint.OutputSize("usage", 6));
+        Savepoint stopped = new Savepoint(
+                made.id(),
+                made.job(),
+                "",
+                0,
+                made.inputs(),
+                made.writers(),
+                made.parts(),
+                Optional.of(new Savepoint.Publisher(List.of("bills", "usage"), true, List.of(), sizes)));
+
+        Savepoint again = write("again", new ExportFiles(List.of(file("a", export(stopped)))), OFFSETS);
+
+        assertThat(made.publisher()).isEmpty();
+        assertThat(again.publisher()).contains(new Savepoint.Publisher(List.of(), false, List.of(), sizes));
+    }
+
+    @Test
     void keysThatWereAheadOfTheirRangeStayAhead() throws IOException {
         List<String> lines = export(generate("made", ImportTest::everyKind)).stream()
                 .flatMap(line -> !line.contains("\"range\"") || !line.contains("\"offset\":5")

@@ -16,7 +16,7 @@ final class GrownOutputs {
     private GrownOutputs() {}
 
     static void noteIn(Layout layout, Savepoint savepoint, Log log, Consumer<Layout> then) {
-        noteIn(layout, savepoint.publisher().map(Savepoint.Publisher::sizes).orElse(List.of()), log, then);
+        noteIn(layout, savepoint.outputSizes(), log, then);
     }
 
     private static void noteIn(Layout layout, List<Savepoint.OutputSize> saved, Log log, Consumer<Layout> then) {

@@ -48,7 +48,10 @@ final class Repeats {
         }
         List<String> accountedFor =
                 savepoint.publisher().map(Savepoint.Publisher::outputs).orElse(List.of());
-        String doubt = savepoint.publisher().isPresent()
+        String doubt = savepoint
+                        .publisher()
+                        .filter(publisher -> !publisher.isOfImport())
+                        .isPresent()
                 ? "its job had other outputs, so another job has written this one, perhaps from another savepoint"
                 : "it was imported or taken by an earlier release, and does not say what was published after it";
         checkHeirs(savepoint.id(), risk -> {
