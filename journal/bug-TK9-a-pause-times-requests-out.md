@@ -15,7 +15,7 @@ That holds for any failure, since a handler may have a timeout of its own. The c
 To lengthen the timeout instead would have lengthened what a new owner must wait out after a fence.
 
 It costs repeated requests after a pause, as after any other failure of a worker, and one thread that wakes every 10 ms in a worker that calls services.
-One call is run again at most ten times, and the eleventh such failure is the job's to handle. Otherwise a worker that is throttled all the time would never learn that a service is down.
+At first one call was run again at most ten times, which is [TE5](bug-TE5-eleventh-pause.md).
 
 ## Test
 `PausedRequestsTest.requestsThatFailAcrossAPauseAreMadeAgainInTheirKeysOrder` fails without the fix, and the others in that class check its limits. `TaskPoolsTest.aFailureSaysWhetherTheProcessStoodStillMeanwhile` checks the measurement.

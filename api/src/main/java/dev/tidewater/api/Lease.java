@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +41,12 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, bo
             // Nothing says whether that end is from a later write or from a longer lifetime.
             return new Stamped<>(earlier.endMillis(), earlier.ticket(), value);
         }
-        return new Stamped<>(end, fresh.ticket(), value)
-                .countedWith(ttl.lifetime().toMillis());
+        Stamped<T> renewed = new Stamped<>(end, fresh.ticket(), value);
+        if (byTimeOfDay) {
+            // The time of day is no event's, so what events write later must not count from it.
+            return renewed.startingAt(earlier == null ? OptionalLong.empty() : earlier.startMillis());
+        }
+        return renewed.countedWith(ttl.lifetime().toMillis());
     }
 
     private long endAfter(long startMillis) {

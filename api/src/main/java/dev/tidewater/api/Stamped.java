@@ -37,6 +37,13 @@ public record Stamped<T>(
         return new Stamped<>(endMillis, HAS_LIFETIME | (lifetimeMillis << PLACE_BITS) | (ticket & PLACE_MASK), value);
     }
 
+    /** With that time for its latest write, or else the earliest that it can hold. */
+    Stamped<T> startingAt(OptionalLong startMillis) {
+        long longest = (HAS_LIFETIME >> PLACE_BITS) - 1;
+        boolean fits = startMillis.isPresent() && startMillis.getAsLong() > endMillis - longest;
+        return countedWith(fits ? endMillis - startMillis.getAsLong() : longest);
+    }
+
     /** The latest time at which it was written, if that is known. */
     OptionalLong startMillis() {
         return hasLifetime() ? OptionalLong.of(endMillis - lifetimeMillis()) : OptionalLong.empty();

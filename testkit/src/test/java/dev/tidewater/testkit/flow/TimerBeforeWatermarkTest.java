@@ -82,6 +82,39 @@ class TimerBeforeWatermarkTest {
         assertThat(rig.results()).containsExactly("a null", "a copy of a", "a null");
     }
 
+    @Test
+    void whatAnOldEventThenWritesLivesFromThatEventsTime() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                3,
+                pipeline -> byLetter(pipeline.from(topic("left")))
+                        .process("overwrite", new Overwritten())
+                        .inStage(stage -> stage.expiring(COPY, Ttl.inEventTime(ofMillis(100))))
+                        .to(OUT));
+
+        rig.send("left", "k", "a", 0).harness.advanceTo(300);
+        rig.send("left", "k", "a", 10).send("left", "k", "a", 109).send("left", "k", "a", 110);
+
+        assertThat(rig.results()).containsExactly("a null", "a timer's", "a event's", "a null");
+    }
+
+    private static final class Overwritten implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String value, Context context, Consumer<String> out) {
+            out.accept(String.valueOf(context.state(COPY).get()));
+            if (context.timestampMillis() == 0) {
+                context.timers().set(Timer.inProcessingTime(250));
+            } else if (context.timestampMillis() == 10) {
+                context.state(COPY).set("event's");
+            }
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            context.state(COPY).set("timer's");
+        }
+    }
+
     private static final class LaterStill implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String value, Context context, Consumer<String> out) {

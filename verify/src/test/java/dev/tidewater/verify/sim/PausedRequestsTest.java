@@ -63,13 +63,13 @@ class PausedRequestsTest extends StagedCounts {
     }
 
     @Test
-    void soIsOneThatComesEveryTime() {
+    void noNumberOfPausesMakesAFailureTheJobs() {
         IntStream.range(0, 100).forEach(_ -> services.failNext(TIMED_OUT.afterAPause()));
 
         send("k", "1");
         pass(20);
 
-        assertThat(counts()).containsExactly(UNKNOWN);
-        assertThat(services.answers()).hasSize(11);
+        assertThat(counts()).containsExactly(1L);
+        assertThat(services.answers()).hasSize(101);
     }
 }

@@ -26,9 +26,6 @@ import java.util.function.Predicate;
 final class CallRunner {
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
 
-    /** A process that is throttled all the time must still learn that a service is down. */
-    private static final int MOST_PAUSES = 10;
-
     private final Workshop workshop;
     private final Stages stages;
     private final Witness witness;
@@ -206,8 +203,7 @@ final class CallRunner {
         workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
                 // The whole call is run again, since the handler may have used up its request.
-                if (reply.paused() && pending.pauses < MOST_PAUSES) {
-                    pending.pauses++;
+                if (reply.paused()) {
                     pending.wasPaused = true;
                 } else {
                     call.onReply(reply);

@@ -115,9 +115,6 @@ final class PendingCall {
     /** Whether a request of this attempt has failed across a pause of the process, so that it must start afresh. */
     boolean wasPaused;
 
-    /** How many of its attempts have ended like that. */
-    int pauses;
-
     /** Whether it waits to be started ahead of its turn. */
     boolean isQueued;
 
