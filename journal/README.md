@@ -66,6 +66,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Operations in the fault check, and Kafka 3.9](operations-in-chaos.md), and [the failures of its shop job](shop-failures.md)
 - [Planted bugs](planted-bugs.md)
 - [Checking the calls that wait](checking-calls.md), [seeds that caught up late under a rush](late-under-a-rush.md), and [overlapping flushes](overlapping-flushes.md)
+- [Leads that nobody has settled](leads.md)
 - [Checking the tests that changed after 0.1, and the ways out against each other](changed-tests.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The long runs](long-runs.md), [running the tests](running-the-tests.md), and [recovering on two cores](two-cores.md)

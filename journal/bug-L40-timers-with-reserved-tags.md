@@ -15,3 +15,6 @@ It costs a small object for each call of a pipeline's function. A timer that was
 ## Test
 `SilentMistakesTest.aTimerIsRefusedIfItsTagWouldPassForAnOperatorsOrASweeps` fails without the fix.
 `AwkwardInputTest.aTimerLeftByWindowsOfAnotherSlideGivesNoResult` forges a window's timer on purpose, and now sets it past the guard. What it checks is unchanged.
+
+## Attacked
+A new tester, on real processes, saw such tags become dead letters, and other tags fire.

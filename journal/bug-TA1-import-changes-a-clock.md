@@ -16,4 +16,4 @@ A changed clock is refused whether or not bytes are kept. Whoever has rewritten 
 `ImportedFieldsTest.aTimeToLiveKeepsItsClock`. Run again on real processes, the import was refused.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first case, which held.

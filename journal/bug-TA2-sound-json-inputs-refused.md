@@ -17,4 +17,4 @@ So a field of either kind that was meant to be read can still stay zero.
 `JsonInputsTest.whatAClassWorksOutForItselfIsNoneOfTheSendersBusiness`. Run again on real processes, all records of both classes were counted.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first case, which held, and found TF5.

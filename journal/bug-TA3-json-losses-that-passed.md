@@ -17,4 +17,4 @@ Fields that a subclass adds to a collection are still not compared.
 `JsonLossesTest.anOrderAKeysTypeAndANullAreLossesToo`. Run again on real processes, the first such call blocked its range with nothing committed.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first cases, which held, and found [TF1](bug-TF1-getter-with-a-default.md) and [TF3](bug-TF3-order-lost-behind-an-interface.md).

@@ -16,4 +16,4 @@ Each now fails the call. A fraction in a `float` is still rounded, as its schema
 `BinaryLossesTest.avroMergesNoKeysRoundsNoWholeNumberAndCutsNoBytes`. Run again on real processes, the first such call blocked its range.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first case, which held.

@@ -17,4 +17,4 @@ A start from a savepoint of an earlier build is still not checked, so keep the c
 `FieldChangesTest.changedCodeIsVouchedForIfARunningJobHasNotNotedAStatesClock`. Run again on real processes, the upgrade was refused.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first case, which held.

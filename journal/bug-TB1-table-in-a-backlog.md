@@ -19,4 +19,4 @@ The first commit that knows that time restates it. If it needs every version, it
 `CompactedTableTest` has an interrupted load for each kind of join, and both fail without the fix. A plain join must still start on a topic that has long been compacted.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran both first cases, which now block with no wrong result. Nineteen new jobs loaded a table that had long been compacted, under kills and rescales, and none blocked or joined wrongly. A table from `asTable()` was not covered, which is [TE1](bug-TE1-as-table-in-a-backlog.md).

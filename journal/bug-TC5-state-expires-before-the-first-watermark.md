@@ -17,3 +17,6 @@ It costs nothing. In a backfill, what such a call writes lives until event time 
 
 ## Test
 `TimerBeforeWatermarkTest.whatItWritesLivesFromThatTimeAndItSeesWhatOlderEventsWrote` and `anEventTimeTimerThatItSetsCountsFromThatTime` fail without the fix.
+
+## Attacked
+A new tester, on real processes, tried a value, a list, a map and a timer in event time across a kill. They held, but for [TE6](bug-TE6-early-timer-keeps-a-value-alive.md).

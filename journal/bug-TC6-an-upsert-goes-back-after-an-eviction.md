@@ -15,3 +15,6 @@ An upsert is held back only if its key has a write in the commit in which its ca
 
 ## Test
 `EvictedUpsertTest` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, and tried random upserts with a rescale and a kill. That held.

@@ -14,3 +14,6 @@ The remedy fails any savepoint that has a part left to copy. The operator must t
 
 ## Test
 `SavepointWithoutJournalTest.norDoesOneWhosePartsNoWorkerIsLeftToCopy` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case. The savepoint failed, and the job went on in 2 s.

@@ -33,3 +33,5 @@ The first reproductions were run again on real processes. Both block with no wro
 A tester found that both cases were left in a new job's backlog, which is [TB1](bug-TB1-table-in-a-backlog.md).
 
 A new tester, on real processes, tried a quiet table, a lost tombstone, a start from a savepoint, and a catch-up through 2.4 million compacted offsets with four rescales. They held. A first load did not, which is [TB1](bug-TB1-table-in-a-backlog.md), and the way out had a fault, which is [TB2](bug-TB2-way-out-blocks-again.md).
+
+Another blocked each table of a chain of joins by retention, under load, and then rescaled, killed nodes, took a savepoint and ran `reset-input`. All 46,250 results came once and in order, and none had an old row.

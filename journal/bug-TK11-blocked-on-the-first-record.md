@@ -18,4 +18,4 @@ A worker that dies between its first read and its next heartbeat has told nobody
 `FirstRecordTest` fails without the fix.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, which now blocks.

@@ -20,4 +20,4 @@ A late event still reaches no operator with state, so a table of aggregates is w
 All of `LateRowsTest` fails without the fix. The shop job of `tidewater chaos` has such a table, so its oracle (`Item`, `ShopOracle`) now applies late views as well. It had expected them to be lost.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, which held, and found [TE2](bug-TE2-late-row-mapped-twice.md) and [TE4](bug-TE4-on-late-replaced.md). That tester also checked the shop job's changed oracle, which still demands one exact line for each sale. The old oracle rejects a run of the new code in 1,888 checks.

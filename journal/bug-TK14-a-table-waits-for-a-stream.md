@@ -15,3 +15,6 @@ The search for sources now follows only the stream of an earlier join, since a c
 
 ## Test
 `SilentMistakesTest.soDoesOneWhoseTableHasBeenJoinedOnTheWayToAnotherJoin` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, and no record of 2,000 lacked its row.

@@ -19,3 +19,6 @@ At first one call was run again at most ten times, which is [TE5](bug-TE5-eleven
 
 ## Test
 `PausedRequestsTest.requestsThatFailAcrossAPauseAreMadeAgainInTheirKeysOrder` fails without the fix, and the others in that class check its limits. `TaskPoolsTest.aFailureSaysWhetherTheProcessStoodStillMeanwhile` checks the measurement.
+
+## Attacked
+A new tester, on real processes, paused workers 60 times during calls of 3 and of 100 requests, and all 18,360 results were right. Real failures still reached the job. Longer calls led to [TE5](bug-TE5-eleventh-pause.md).

@@ -16,3 +16,6 @@ A closed epoch keeps its fallback for as long as it has spans and no successor s
 
 ## Test
 `KafkaLossesTest.aJournalThatIsLostAfterAnOrderlyStopCanBeReplacedByGoingBack` fails without the fix. The tester's case was run again, and ended with the right counts.
+
+## Attacked
+A new tester, on real processes, stopped the workers in six ways under load, lost the journal and went back. The final counts were exact each time. A job with topics between stages was not tried.

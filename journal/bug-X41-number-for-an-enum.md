@@ -16,4 +16,4 @@ In an input that is a bad record, unless the enum is written as a number: by `@J
 `JsonInputsTest.aNumberIsAnEnumsConstantOnlyWhereItIsWrittenAsOne`.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, found that plain enums held, and that those with codes did not, which is [TF2](bug-TF2-number-for-an-enum-with-codes.md).

@@ -17,4 +17,4 @@ A job that has such keys gives the order that they are stored in, which the refu
 `JsonCodecTest.aKeysGettersMustHaveAnOrder`. Run again on real processes, the job was refused at its first start.
 
 ## Attacked
-Not yet by anybody else.
+A new tester read the change, and ran nothing.

@@ -16,4 +16,4 @@ If code that had the name still kept the state or the field, dropping it needs `
 `FieldChangesTest.aNameThatWasGivenUpInOneStageDoesNotDropAnotherStagesStateLater` and `norItsField`.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, tried a rolling upgrade and a restore, which held. An import did not, which is TF6.

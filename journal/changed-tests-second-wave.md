@@ -33,3 +33,15 @@ and so does one that is not listening. Any byte of an answer counts, even a refu
 
 It would also pass if the client hung up, because it did not trust the broker. That cannot happen here. The stranger of the first test has the same authority as the member that has just been answered on such a socket.
 The thief of the second trusts the new authority, with which another client has just been served. That broker is alone, so no lease closes its connections.
+
+## After `2c11d9d9`
+Testers who had written none of these changes read them.
+
+| change | verdict |
+| --- | --- |
+| `LostTailsTest` and `DeadlyDryCallsTest`: expected failures became assertions, and three cases gained a change of the output's leader | As strict. The old checks remain in the cases with that change. |
+| `tails.pml`, `ProducerStateIT`, `GuardedKafka`, `SavepointsIT` | As strict; the model's `noRepeat` is stricter. |
+| The shop job's oracle applies late views | As strict, and right by the documents. It had expected [TK12](bug-TK12-late-change-of-as-table.md). |
+| `AwkwardInputTest` forges its timer past a new guard | As strict. |
+| `SilentMistakesTest` calls `encodeOutput` for `encode` | The assertions are the same, but nothing there now bounds the work of `encode` on nested sets. |
+| The simulator's `fenceProducer` | It always succeeds once it reaches the leader, so random seeds never meet a broker that declines. |

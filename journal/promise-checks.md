@@ -204,6 +204,21 @@ It also required that no plan's number is given twice, that a healthy status cov
 
 The older traps' controls and Kafka 3.9 were not run. All 82 sentences of [the list](../docs/promises.md) were compared with the frozen one, and are unchanged. The exception to PR32 that is noted beside it remains.
 
+## The runs among the last fixes
+Testers of single fixes made these on three or four cores of a full machine. None lost data or gave a wrong answer.
+
+| build | seed | trap or options | verdict |
+| --- | --- | --- | --- |
+| `2051aecf` | 10301 | `journal-lost-in-a-savepoint` | The job went on, but the trap counted as missed, since the answer to the savepoint's order timed out. It also **failed** PR56, for 1.5 s after the remedy. |
+| `2051aecf` | 10302 | `new-release`, from `2c11d9d9`, on Kafka 3.9 | **Failed** PR16 and PR41: it was still catching up after three minutes. It also **failed** PR56, while one partition did under one event a second. Its cores were overloaded, which is the likely cause and is not proved. |
+| `2051aecf` | 10303 | `tidewater chaos --job shop` on Kafka 3.9, with a deposed broker, a reassignment and a purged output | Passed. |
+| about `6c1bc1d2` | 7 | `tidewater chaos --job shop`, for 45 s | Passed. |
+| about `6c1bc1d2` | 10118 | `journal-lost-in-a-savepoint`, beside other runs | The savepoint failed, as it should. The run **failed** PR16 and PR41 after its last loss of every node, with about 30 JVMs on three cores. |
+| about `6c1bc1d2` | 10118 | the same, alone on those cores | It came to rest, and **failed** PR56 for 1.7 s after the remedy. |
+
+The last failure of PR56 was traced. The judge dates a partition's progress by its calls. The job had published 1,078 results 3 to 4 s before those statuses, from calls that were 52 s old, so its ranges had just moved and were rightly not called stalled.
+Seed 10115 was the same, and seed 10301 looks so. The judge's rule was left as it is.
+
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
 Its processes were short of cores: the workers logged stalls throughout, and p99 was 1.8 s before any fault. The other suspect is [the search for monitors](bug-K18-parked-inside-synchronized.md) at every wait of a call, which `cda0e40` made cheaper.
