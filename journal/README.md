@@ -352,6 +352,16 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [X41](bug-X41-number-for-an-enum.md). `JsonCodec` took a number in an input for an enum's constant
 - [X42](bug-X42-order-of-a-keys-getters.md). A JSON key with several getters had other bytes in another process
 - [X43](bug-X43-abandoned-name-in-another-stage.md). A name that was abandoned in one stage later dropped another stage's state unasked
+- [TB2](bug-TB2-way-out-blocks-again.md). The way out of a blocked `joinAsOf` table blocked again
+- [TE1](bug-TE1-as-table-in-a-backlog.md). Compaction during the first load of an `asTable()` gave a wrong join
+- [TE2](bug-TE2-late-row-mapped-twice.md). A late row was mapped once for each join
+- [TE4](bug-TE4-on-late-replaced.md). A join replaced the author's own `onLate`
+- [TE5](bug-TE5-eleventh-pause.md). A long call that met eleven pauses still committed the job's fallback
+- [TE6](bug-TE6-early-timer-keeps-a-value-alive.md). One early timer kept a value from expiring for a whole backfill
+- [TF1](bug-TF1-getter-with-a-default.md). JSON state whose getter gives a default for null blocked its range
+- [TF2](bug-TF2-number-for-an-enum-with-codes.md). A number in a JSON input passed for a constant of an enum whose codes are text
+- [TF3](bug-TF3-order-lost-behind-an-interface.md). JSON state lost its order where a field was declared by an interface
+- [Y41](bug-Y41-a-removal-from-an-expiring-list-takes-too-much.md). A removal from a list with a time to live took elements that an earlier event should still see
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark

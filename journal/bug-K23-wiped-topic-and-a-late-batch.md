@@ -1,6 +1,6 @@
 # K23. A batch is repeated if its topic is wiped while a copy is on its way
 
-**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned or has its broker restarted, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again, and `status` then names its offsets. Do not empty or re-create an output until the output's `message.timestamp.before.max.ms` has passed since then.
+**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned or has its broker restarted, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again, and `status` then names its offsets, unless all that happened while a worker's own retry was on its way. Do not empty or re-create an output until the output's `message.timestamp.before.max.ms` has passed since then.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
