@@ -17,7 +17,7 @@ That refusal is the cost, and a job whose mapped rows have dropped their time mu
 A late event still reaches no operator with state, so a table of aggregates is without it, as the aggregates are.
 
 ## Test
-All of `LateRowsTest` fails without the fix. The shop job of `tidewater chaos` has such a table, so its oracle (`Item`, `ShopOracle`) now applies late views as well. It had expected them to be lost.
+Four of the five cases of `LateRowsTest` fail without the fix. The shop job of `tidewater chaos` has such a table, so its oracle (`Item`, `ShopOracle`) now applies late views as well. It had expected them to be lost.
 
 ## Attacked
 A new tester, on real processes, reran the first case, which held, and found [TE2](bug-TE2-late-row-mapped-twice.md) and [TE4](bug-TE4-on-late-replaced.md). That tester also checked the shop job's changed oracle, which still demands one exact line for each sale. The old oracle rejects a run of the new code in 1,888 checks.

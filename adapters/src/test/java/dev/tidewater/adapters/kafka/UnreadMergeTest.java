@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -108,6 +109,29 @@ class UnreadMergeTest {
             }
             assertThat(byKey(copies)).isEqualTo(byKey(sent));
         }
+    }
+
+    @Test
+    void soIsOneWhoseTimestampsGoBackwards() {
+        List<Integer> reordered = new ArrayList<>();
+        for (int key = 0; key < 500; key++) {
+            sent.clear();
+            for (int count : List.of(2, 2, 3, 3, 4, 4, 6, 6)) {
+                send("k" + key, count, 100 - sent.size());
+            }
+            try {
+                if (!byKey(merge(2, 6, KeyOrder.PARTITIONS, this::partition)).equals(byKey(sent))) {
+                    reordered.add(key);
+                }
+            } catch (KafkaSetupException refusal) {
+                assertThat(refusal).hasMessageContaining("--key-order timestamps");
+            }
+        }
+
+        KnownBug.expectFailure(
+                "TF4",
+                "keys out of order",
+                () -> assertThat(reordered).as("keys out of order").isEmpty());
     }
 
     /** Each partition has its keys in an order of its own, so partitions wait for each other. */
