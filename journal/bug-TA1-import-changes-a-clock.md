@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-Found by a tester of this round's fixes, who had written none of the code.
+Found by a tester of earlier fixes, who had written none of the code.
 An unedited export of state that expires in event time was imported with code whose time to live is in processing time. Live state was deleted, and a count went 1, 2, 3, 1.
 
 ## Cause

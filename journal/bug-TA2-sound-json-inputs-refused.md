@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-Found by a tester of this round's fixes, who had written none of the code.
+Found by a tester of earlier fixes, who had written none of the code.
 Every record of a class whose constructor works out a field became a dead letter. A record with a field named as its class's private cached hash blocked its range.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-Found by a tester of this round's fixes, who had written none of the code.
+Found by a tester of earlier fixes, who had written none of the code.
 In state, a `TreeSet` lost its comparator, a `LinkedHashMap` its order, a raw map's `Long` keys became strings, and a null that was left out came back as its field's default.
 
 ## Cause

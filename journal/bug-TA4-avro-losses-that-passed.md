@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-Found by a tester of this round's fixes, who had written none of the code.
+Found by a tester of earlier fixes, who had written none of the code.
 A map with `"day"` both as a `String` and as a `Utf8` lost one of the two sums. A `long` in a `float` was rounded, and a `fixed` that was too long was cut.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, lost data.
 
 ## How it showed
-Found by a tester of this round's fixes, who had written none of the code.
+Found by a tester of earlier fixes, who had written none of the code.
 A job with a time to live was moved to this build, workers first. A later upgrade that changed the clock was accepted, and live state was deleted, as in TO4.
 
 ## Cause

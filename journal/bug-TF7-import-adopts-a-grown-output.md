@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-Found by a tester of this round's fixes, who had written none of the code. A job stopped at a savepoint, its output grew from one partition to four, and the savepoint was exported and imported.
+Found by a tester of earlier fixes, who had written none of the code. A job stopped at a savepoint, its output grew from one partition to four, and the savepoint was exported and imported.
 With `--allow-repeats` the new job spread its keys over all four at once, and was healthy. A reader that was behind could see a key's new results before its old ones.
 
 ## Cause
