@@ -44,8 +44,10 @@ final class EarlierWriters {
                 if (!isDeclared && !abandoned.contains(state)) {
                     continue;
                 }
-                Optional<String> obstacle = obstacle(
-                        own, laidOutAs(own, exported, (ofStage, name) -> place.equals(new Place(ofStage, name))));
+                // Both sides lose their other states, or those would seem to have been abandoned and declared again.
+                BiPredicate<String, String> isHere = (ofStage, name) -> place.equals(new Place(ofStage, name));
+                Optional<String> obstacle =
+                        obstacle(laidOutAs(own, List.of(own), isHere).getFirst(), laidOutAs(own, exported, isHere));
                 if (obstacle.isEmpty()) {
                     kept.add(place);
                 } else if (stage.keepsBytesOf(state)

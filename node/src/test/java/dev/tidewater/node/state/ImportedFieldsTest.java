@@ -11,8 +11,10 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
@@ -29,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -153,6 +156,21 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void aNameThatOneStageAbandonedMayStillBeKeptByAnother() throws IOException {
+        Job old = twoStages(true);
+        Job job = twoStages(false);
+        String cells = cell("7") + "\n" + cell("8").replace("\"in\"", "\"other\"");
+        String export = export(upgraded(write(old, cells), job, "bill"), job);
+
+        Savepoint again = write(job, export);
+
+        assertThat(export(again, job)).contains("\"value\":8");
+        assertThat(obstacle(job, again, "bill")).isEmpty();
+        assertThat(obstacle(old, again).orElseThrow()).contains("was given up");
+        assertThatThrownBy(() -> write(old, export)).hasMessageContaining("was given up");
+    }
+
+    @Test
     void cellsFromBeforeATimeToLiveStayApartFromTheLiveOnes() throws IOException {
         Job expiring = Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .expiring(new ValueSpec<>("bill", Codecs.LONG), Ttl.inProcessingTime(Duration.ofHours(1)))
@@ -248,6 +266,17 @@ class ImportedFieldsTest {
                 .process((_, _, _) -> {});
     }
 
+    private static Job twoStages(boolean firstKeepsBill) {
+        ValueSpec<Long> bill = new ValueSpec<>("bill", Codecs.LONG);
+        var first = Job.reading("in", Codecs.STRING, Codecs.STRING);
+        var second = Job.reading("other", Codecs.STRING, Codecs.STRING).keeping(bill);
+        Pipeline pipeline = new Pipeline();
+        Output<String, String> out = Output.appends("out", Codecs.STRING, Codecs.STRING);
+        pipeline.from(firstKeepsBill ? first.keeping(bill) : first).to(out);
+        pipeline.from(second).to(out);
+        return pipeline.job();
+    }
+
     private static String cell(String value) {
         return ("{'type':'value','stage':'in','key':'ann','state':'bill','value':" + value + "}").replace('\'', '"');
     }
@@ -267,11 +296,23 @@ class ImportedFieldsTest {
     private Savepoint write(Job job, String lines, String... undeclared) throws IOException {
         SavepointId id = new SavepointId("import" + imports++);
         Path file = Files.writeString(directory.resolve(id.text()), lines);
+        Map<String, Map<Integer, Long>> offsets = job.stages().size() == 1
+                ? Map.of("in", Map.of(0, 0L))
+                : Map.of("in", Map.of(0, 0L), "other", Map.of(0, 0L));
         try (LocalDisk disk = new LocalDisk(Files.createTempDirectory(directory, "scratch"))) {
             Import.writeShard(
-                    new Import.Plan(id, "test", job, "", List.of(1), 0, 1, 1, 200 << 10),
+                    new Import.Plan(
+                            id,
+                            "test",
+                            job,
+                            "",
+                            Collections.nCopies(job.stages().size(), 1),
+                            0,
+                            1,
+                            1,
+                            200 << 10),
                     new ExportFiles(List.of(file), Set.of(undeclared)),
-                    new StartPositions.AtOffsets(Map.of("in", Map.of(0, 0L)), Map.of(), Long.MIN_VALUE),
+                    new StartPositions.AtOffsets(offsets, Map.of(), Long.MIN_VALUE),
                     disk,
                     store);
         }
