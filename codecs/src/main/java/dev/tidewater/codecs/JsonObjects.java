@@ -129,6 +129,9 @@ final class JsonObjects extends DelegatingDeserializer {
         if (!(property.getMember() instanceof AnnotatedField field) || field.hasAnnotation(JsonProperty.class)) {
             return false;
         }
+        if (UnassignedFields.include(field.getAnnotated())) {
+            return false;
+        }
         boolean hasCreator = bean.getValueInstantiator().canCreateFromObjectWith();
         boolean hasSetter = false;
         for (Iterator<SettableBeanProperty> all = bean.properties(); all.hasNext(); ) {

@@ -229,6 +229,71 @@ class JsonInputsTest {
                 .isInstanceOf(IllegalStateException.class);
     }
 
+    static final class OneSetter {
+        private long kwh;
+        private int length;
+        private boolean large;
+        private String meter = "";
+
+        public long getKwh() {
+            return kwh;
+        }
+
+        public int getLength() {
+            return length;
+        }
+
+        public boolean isLarge() {
+            return large;
+        }
+
+        public String getMeter() {
+            return meter;
+        }
+
+        public void setMeter(String given) {
+            meter = given;
+            length = given.length();
+            Sizes.note(this);
+        }
+    }
+
+    static final class Sizes {
+        static void note(OneSetter reading) {
+            if (reading.length > 3) {
+                reading.large = true;
+            }
+        }
+    }
+
+    static final class OneArgument {
+        final String meter;
+        private long kwh;
+
+        @JsonCreator
+        OneArgument(@JsonProperty("meter") String meter) {
+            this.meter = meter;
+        }
+
+        public long getKwh() {
+            return kwh;
+        }
+    }
+
+    @Test
+    void aPrimitiveThatNoCodeAssignsMustBeGivenDespiteASetterOrACreator() {
+        assertBad(OneSetter.class, "{'meter':'m'}");
+        assertBad(OneArgument.class, "{'meter':'m'}");
+        assertThat(read(OneArgument.class, "{'meter':'m','kwh':5}").getKwh()).isEqualTo(5);
+    }
+
+    @Test
+    void oneThatIsWorkedOutNeedNotBeEvenIfItComesToZero() {
+        assertThat(read(OneSetter.class, "{'meter':'','kwh':0}").getLength()).isZero();
+        assertThat(read(OneSetter.class, "{'meter':'long','kwh':5}").isLarge()).isTrue();
+        assertThat(read(Derived.class, "{'kwh':0}").getWh()).isZero();
+    }
+
     enum Tariff {
         DAY,
         NIGHT
