@@ -362,6 +362,8 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TF2](bug-TF2-number-for-an-enum-with-codes.md). A number in a JSON input passed for a constant of an enum whose codes are text
 - [TF3](bug-TF3-order-lost-behind-an-interface.md). JSON state lost its order where a field was declared by an interface
 - [Y41](bug-Y41-a-removal-from-an-expiring-list-takes-too-much.md). A removal from a list with a time to live took elements that an earlier event should still see
+- [TF6](bug-TF6-import-with-a-shared-abandoned-name.md). An export could not be imported if one stage had abandoned a name that another keeps
+- [TF7](bug-TF7-import-adopts-a-grown-output.md). A job from an imported export adopted a grown output unasked
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
@@ -382,3 +384,5 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K67](bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
 - [K68](bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
+- [TF4](bug-TF4-three-growths-and-few-keys.md). After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys
+- [TF5](bug-TF5-missing-primitive-beside-a-setter.md). A missing primitive can be read as 0 if its class has a setter or a creator
