@@ -17,8 +17,4 @@ So a field of either kind that was meant to be read can still stay zero.
 `JsonInputsTest.whatAClassWorksOutForItselfIsNoneOfTheSendersBusiness`. Run again on real processes, all records of both classes were counted.
 
 ## Attacked
-<<<<<<< HEAD
-A new tester, on real processes, reran the first case, which held, and found TF5.
-=======
-A new tester found that an unrelated setter let a missing primitive count as 0, which is [TF5](bug-TF5-missing-primitive-beside-a-setter.md).
->>>>>>> lasta
+A new tester found that an unrelated setter let a missing primitive count as 0, which is [TF5](bug-TF5-missing-primitive-beside-a-setter.md). The first case held.

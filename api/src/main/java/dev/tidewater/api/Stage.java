@@ -208,15 +208,15 @@ public record Stage<K, V>(
 
         /**
          * Is given each event that goes to the {@linkplain EventTime#lateTo late topic}, with the earliest timestamp that is not
-         * late. This is how a table's late changes reach its joins. If there are several such functions, each is called in turn.
+         * late. This is how a table's late changes reach its joins. If there are several such functions, each gets the same object, the last one given first.
          */
         public Builder<K, V> onLate(KeyedFunction<K, V> onLate) {
             KeyedFunction<K, V> earlier = this.onLate;
             this.onLate = earlier == null
                     ? onLate
                     : (key, value, context) -> {
-                        earlier.process(key, value, context);
                         onLate.process(key, value, context);
+                        earlier.process(key, value, context);
                     };
             return this;
         }

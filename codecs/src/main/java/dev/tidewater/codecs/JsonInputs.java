@@ -43,6 +43,8 @@ final class JsonInputs extends BeanDeserializerModifier {
             double[].class,
             Number.class);
 
+    private static final Set<Class<?>> TEXTS = Set.of(String.class, CharSequence.class, char.class, Character.class);
+
     private final boolean onlyFinite;
     private final boolean indexesEnums;
 
@@ -81,7 +83,7 @@ final class JsonInputs extends BeanDeserializerModifier {
                 && !indexesEnums
                 && !config.isEnabled(MapperFeature.ALLOW_COERCION_OF_SCALARS)
                 && (bean.findJsonValueAccessor() == null
-                        || bean.findJsonValueAccessor().getRawType() == String.class)
+                        || TEXTS.contains(bean.findJsonValueAccessor().getRawType()))
                 && !isNumeric(bean.findExpectedFormat());
         return hasNames ? new Constants(plain) : plain;
     }

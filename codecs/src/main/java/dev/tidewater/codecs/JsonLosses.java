@@ -119,7 +119,7 @@ final class JsonLosses {
                 String loss = lossIn(valueOf(field, written), valueOf(field, read));
                 keepsOrder = outerKeepsOrder;
                 // A getter may give a default for null, which is then stored.
-                if (loss != null && !(valueOf(field, written) == null && areWrittenAlike(written, read))) {
+                if (loss != null && !(valueOf(field, written) == null && isDefaulted(field, written, read))) {
                     return "." + field.getName() + loss;
                 }
             }
@@ -228,8 +228,20 @@ final class JsonLosses {
         }
     }
 
-    private boolean areWrittenAlike(Object one, Object other) {
-        return mapper.<JsonNode>valueToTree(one).equals(mapper.valueToTree(other));
+    private boolean isDefaulted(Field field, Object written, Object read) {
+        return mapper
+                .getSerializationConfig()
+                .introspect(mapper.constructType(written.getClass()))
+                .findProperties()
+                .stream()
+                .filter(property -> property.getInternalName().equals(field.getName()) && property.hasGetter())
+                .map(property -> {
+                    property.getGetter().fixAccess(true);
+                    return property.getGetter().getValue(written);
+                })
+                .anyMatch(given -> given != null
+                        && between(given, Objects.requireNonNull(valueOf(field, read)))
+                                .isEmpty());
     }
 
     private static boolean hasOrderedMap(Field field) {

@@ -332,6 +332,24 @@ class JsonInputsTest {
         }
     }
 
+    enum Lettered {
+        DAY,
+        NIGHT;
+
+        @JsonValue
+        char code() {
+            return name().charAt(0);
+        }
+    }
+
+    @Test
+    void norOfOneWhoseCodesAreLetters() {
+        record Use(Lettered lettered) {}
+
+        assertThat(read(Use.class, "{'lettered':'N'}")).isEqualTo(new Use(Lettered.NIGHT));
+        assertBad(Use.class, "{'lettered':1}");
+    }
+
     @Test
     void norIsItThatOfAnEnumWhoseCodesAreText() {
         record Use(Named named, Numbered numbered) {}

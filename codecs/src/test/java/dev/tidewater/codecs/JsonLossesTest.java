@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -222,6 +223,25 @@ class JsonLossesTest {
         assertThat(JsonCodec.of(Defaulted.class).encode(new Defaulted()))
                 .asString()
                 .contains("basic");
+    }
+
+    public static class DefaultedWithASet extends Defaulted {
+        public Set<Long> seen = new LinkedHashSet<>(List.of(20L, 3L, 4L));
+    }
+
+    public static class Credit {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        public Long limit = 0L;
+    }
+
+    @Test
+    void onlyTheGetterExcusesANull() {
+        Credit unlimited = new Credit();
+        unlimited.limit = null;
+
+        assertThat(JsonCodec.of(DefaultedWithASet.class).encode(new DefaultedWithASet()))
+                .isNotEmpty();
+        assertRefused(Credit.class, unlimited, ".limit is null");
     }
 
     @Test

@@ -12,6 +12,6 @@ record Feed<K, V>(StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecord
     }
 
     Feed<K, V> withLate() {
-        return new Feed<>(stage, attach.andThen(late.attach()), LateRecords.none());
+        return new Feed<>(stage, attach.andThen(late::attach), LateRecords.none());
     }
 }

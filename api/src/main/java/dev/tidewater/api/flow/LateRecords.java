@@ -2,6 +2,7 @@ package dev.tidewater.api.flow;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -9,16 +10,21 @@ import org.jspecify.annotations.Nullable;
  * The late events of a flow's source, as the flow's operators would change them. Only the joins with a table ask for them, and nothing
  * runs for them until then.
  *
+ * @param places gives the next place among the branches, so that a late event takes them in the same order as any other
  * @param timedByField whether the source takes its time from a field
  * @param timeField reads that field, until an operator changes the values
  */
 record LateRecords<K, V>(
-        Consumer<Sink<K, V>> attach,
+        Supplier<Consumer<Sink<K, V>>> places,
         boolean timedByField,
         @Nullable ToLongFunction<V> timeField) {
     /** For the results of an operator with state, which no late event reaches. */
     static <K, V> LateRecords<K, V> none() {
-        return new LateRecords<>(sink -> {}, false, null);
+        return new LateRecords<>(() -> sink -> {}, false, null);
+    }
+
+    void attach(Sink<K, V> sink) {
+        places.get().accept(sink);
     }
 
     <N> LateRecords<N, V> keepingValues(Function<Sink<N, V>, Sink<K, V>> step) {
@@ -30,13 +36,17 @@ record LateRecords<K, V>(
     }
 
     /** A step runs once for a record, however many sinks follow it, since it may change that record in place. */
-    private <N, R> Consumer<Sink<N, R>> after(Function<Sink<N, R>, Sink<K, V>> step) {
+    private <N, R> Supplier<Consumer<Sink<N, R>>> after(Function<Sink<N, R>, Sink<K, V>> step) {
+        Consumer<Sink<K, V>> own = places.get();
         Branches<N, R> next = new Branches<>();
-        return sink -> {
-            if (next.isEmpty()) {
-                attach.accept(step.apply(next));
-            }
-            next.add(sink);
+        return () -> {
+            Consumer<Sink<N, R>> place = next.reserve();
+            return sink -> {
+                if (next.isEmpty()) {
+                    own.accept(step.apply(next));
+                }
+                place.accept(sink);
+            };
         };
     }
 }

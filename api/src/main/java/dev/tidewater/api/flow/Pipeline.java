@@ -42,7 +42,7 @@ public final class Pipeline {
         stage.acceptCompactionIfHarmless();
         Branches<K, V> all = new Branches<>();
         stage.input().add(all);
-        stage.addLate(all);
+        stage.late().add(all);
         Codec<Optional<V>> codec = Packing.optional(valueCodecOf(stage));
         return new Table<>(
                 start(stage, stage.input()).map(Optional::ofNullable).byKey(codec),
@@ -85,7 +85,7 @@ public final class Pipeline {
         Stage<K, V> settings = (Stage<K, V>) stage.settings();
         boolean isAtHome = settings.partitioner() != Partitioner.NONE;
         ToLongFunction<V> timeField = timeFieldOf(stage);
-        LateRecords<K, V> late = new LateRecords<>(stage::addLate, timeField != null, timeField);
+        LateRecords<K, V> late = new LateRecords<>(stage.late()::reserve, timeField != null, timeField);
         return new Flow<>(
                 new Place<>(this, stage, settings.keyCodec(), isAtHome), records, late, settings.valueCodec());
     }

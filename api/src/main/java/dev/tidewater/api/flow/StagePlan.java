@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One stage while it is being described. Its operators with state stand side by side and never feed each other, so the
@@ -30,9 +29,10 @@ final class StagePlan<K, V> {
     private final Set<StagePlan<?, ?>> onlyRows = new HashSet<>();
 
     private final Branches<K, V> input = new Branches<>();
-    private @Nullable Branches<K, V> late;
+    private final Branches<K, V> late = new Branches<>();
     private final List<Placed<K>> operators = new ArrayList<>();
     private final Set<String> operatorsStates = new HashSet<>();
+    private boolean passesLateOn;
     private boolean isTable;
     private boolean needsEveryRecord;
 
@@ -49,12 +49,8 @@ final class StagePlan<K, V> {
         return input;
     }
 
-    void addLate(Sink<K, V> sink) {
-        if (late == null) {
-            late = new Branches<>();
-            builder.onLate(late::accept);
-        }
-        late.add(sink);
+    Branches<K, V> late() {
+        return late;
     }
 
     /** What the builder has been told so far. */
@@ -112,6 +108,14 @@ final class StagePlan<K, V> {
     }
 
     Stage<?, ?> build() {
+        if (!late.isEmpty() && !passesLateOn) {
+            passesLateOn = true;
+            if (settings().onLate() != null) {
+                // The author's function comes next, so it counts as the last branch.
+                late.add((key, value, context) -> {});
+            }
+            builder.onLate(late::accept);
+        }
         if (isTable && !needsEveryRecord) {
             builder.acceptingCompaction();
         }

@@ -90,6 +90,55 @@ class LateRowsTest {
         assertThat(rig.harness.take(COPIES)).extracting(Map.Entry::getValue).containsExactly("200,ann,late");
     }
 
+    @Test
+    void whatThatFunctionDoesToTheRowDoesNotReachTheTable() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> joinWith(
+                        "one",
+                        pipeline.from(prices().onLate((_, row, _) -> row[0] *= 10))
+                                .byKey()
+                                .asTable(),
+                        pipeline.from(topic("orders")).byKey()));
+
+        assertThat(joinAfterALatePrice(rig)).containsExactly("ann one 1");
+    }
+
+    @Test
+    void itTakesTheBranchesInTheirOwnOrderAndNotInThatOfTheJoins() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Flow<String, byte[]> rows = pipeline.from(prices());
+            Table<String, byte[]> plain = rows.filter(_ -> true).byKey().asTable();
+            Table<String, byte[]> scaled = rows.map(row -> {
+                        row[0] *= 10;
+                        return row;
+                    })
+                    .byKey(Codecs.BYTES)
+                    .asTable();
+            KeyedFlow<String, String> orders = pipeline.from(topic("orders")).byKey();
+            joinWith("scaled", scaled, orders);
+            joinWith("plain", plain, orders);
+        });
+
+        assertThat(joinAfterALatePrice(rig)).containsExactlyInAnyOrder("ann plain 1", "ann scaled 10");
+    }
+
+    private static Stage.Builder<String, byte[]> prices() {
+        return Job.reading("rows", Codecs.STRING, Codecs.BYTES)
+                .eventTime(EventTime.<byte[]>ofRecords(Duration.ZERO).lateTo("late"));
+    }
+
+    private static void joinWith(String name, Table<String, byte[]> table, KeyedFlow<String, String> orders) {
+        orders.join(name, table, (_, row) -> name + " " + row.orElseThrow()[0]).to(Rig.OUT);
+    }
+
+    private static List<String> joinAfterALatePrice(Rig rig) {
+        rig.harness.input("rows", Codecs.STRING, Codecs.BYTES).send("ann", new byte[] {2}, 900);
+        rig.harness.input("rows", Codecs.STRING, Codecs.BYTES).send("ann", new byte[] {1}, 200);
+        send(rig, "orders", "2000,ann,book");
+        return rig.results();
+    }
+
     private static Flow<String, String> shout(Flow<String, String> rows) {
         return rows.map(row -> row.toUpperCase(Locale.ROOT));
     }
