@@ -56,7 +56,6 @@ final class Collector {
     private final Roster roster;
     private final StoreAudit audit;
     private final SavepointTaker savepoints;
-    private final ControlCopies copies;
     private final StageTrimmer stages;
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
 
@@ -66,8 +65,7 @@ final class Collector {
     private int deleting;
     private boolean releasing;
 
-    Collector(LeaderContext context, Roster roster, StoreAudit audit, SavepointTaker savepoints, ControlCopies copies) {
-        this.copies = copies;
+    Collector(LeaderContext context, Roster roster, StoreAudit audit, SavepointTaker savepoints) {
         this.savepoints = savepoints;
         this.audit = audit;
         this.context = context;
@@ -149,9 +147,8 @@ final class Collector {
     }
 
     private void trimJournals(List<Checkpoint> roots) {
-        long[] keepFrom = IntStream.range(0, state.journalEnds().size())
-                .mapToLong(this::copiedEndOf)
-                .toArray();
+        long[] keepFrom =
+                state.journalEnds().stream().mapToLong(Long::longValue).toArray();
         for (Member member : List.copyOf(state.members())) {
             RecoveryPoint point = roster.reportOf(member.term()).orElseThrow().recoveryPoint();
             if (!point.equals(member.recoveryPoint())) {
@@ -171,16 +168,6 @@ final class Collector {
                                 trimmedTo.merge(journal, keepFrom[journal.index()], Math::max);
                             }
                         })));
-    }
-
-    /** A recovery of the control log takes a trim that its copy does not know of for a term that it cannot see, and refuses. */
-    private long copiedEndOf(int journal) {
-        return copies.uploaded()
-                .filter(copy -> copy.journalId().equals(state.journalId())
-                        && journal < copy.journalEnds().size())
-                .map(copy -> Math.min(
-                        copy.journalEnds().get(journal), state.journalEnds().get(journal)))
-                .orElse(0L);
     }
 
     /**

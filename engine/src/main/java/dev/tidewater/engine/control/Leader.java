@@ -101,7 +101,7 @@ final class Leader implements Exchange.Handler {
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.copies = new ControlCopies(context);
-        this.collector = new Collector(context, roster, audit, savepoints, copies);
+        this.collector = new Collector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, roster);

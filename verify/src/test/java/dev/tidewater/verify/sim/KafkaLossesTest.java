@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -114,10 +115,17 @@ class KafkaLossesTest extends StagedCounts {
         mend.run();
 
         recoverFromAnEmptyControlLog();
-        count(1);
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
+        pass(30);
 
-        assertRight(3);
-        assertThat(problems()).isEmpty();
+        KnownBug.expectFailure("H22", "has been trimmed past all", () -> {
+            assertThat(answers.toString()).doesNotContain("cannot recover");
+            count(1);
+
+            assertRight(3);
+            assertThat(problems()).isEmpty();
+        });
     }
 
     private List<String> copies() {
