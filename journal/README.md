@@ -364,6 +364,11 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [Y41](bug-Y41-a-removal-from-an-expiring-list-takes-too-much.md). A removal from a list with a time to live took elements that an earlier event should still see
 - [TF6](bug-TF6-import-with-a-shared-abandoned-name.md). An export could not be imported if one stage had abandoned a name that another keeps
 - [TF7](bug-TF7-import-adopts-a-grown-output.md). A job from an imported export adopted a grown output unasked
+- [TG1](bug-TG1-null-that-came-back-as-a-default.md). A null in JSON state came back as its field's default
+- [TG2](bug-TG2-own-late-function-changed-the-row.md). A job's own function for late events could change the row that a join got
+- [TG3](bug-TG3-late-rows-in-the-order-of-the-joins.md). Late rows took a flow's branches in another order, and blocked a sound job
+- [TG4](bug-TG4-number-for-an-enum-with-letters.md). A number in a JSON input passed for a constant of an enum whose codes are letters
+- [TG5](bug-TG5-default-beside-a-set.md). JSON state with a getter's default and a set blocked its range
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark

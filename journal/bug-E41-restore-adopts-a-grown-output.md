@@ -19,4 +19,4 @@ It costs a field in the manifest, which older builds skip. Their savepoints lack
 `RestoreIntoAGrownOutputTest.theNewJobWaitsUntilThePartitionsAreAdopted` fails without the fix. It was not run on real processes.
 
 ## Attacked
-A new tester, on real processes, saw a restored job wait, also across a kill, and go on after consent. A savepoint that had been exported and imported did not wait, which is TF7.
+A new tester, on real processes, saw a restored job wait, also across a kill, and go on after consent. A savepoint that had been exported and imported did not wait, which is [TF7](bug-TF7-import-adopts-a-grown-output.md).

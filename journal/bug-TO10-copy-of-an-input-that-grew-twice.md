@@ -19,4 +19,4 @@ If the timestamps of such a key disagree with the order of its partitions, the c
 `UnreadMergeTest.aKeyThatMayHaveComeBackToAPartitionIsOrderedOnlyByTimestamps` has two growths and three, and fails without the fix. It also checks that timestamps give the right order. The tester's case was run again, and was refused.
 
 ## Attacked
-A new tester, on real processes, grew an input from 4 partitions to 6 and 8 with 60 keys, which held. Three growths with few keys did not, which is TF4.
+A new tester, on real processes, grew an input from 4 partitions to 6 and 8 with 60 keys, which held. Three growths with few keys did not, which is [TF4](bug-TF4-three-growths-and-few-keys.md).

@@ -16,4 +16,4 @@ If code that had the name still kept the state or the field, dropping it needs `
 `FieldChangesTest.aNameThatWasGivenUpInOneStageDoesNotDropAnotherStagesStateLater` and `norItsField`.
 
 ## Attacked
-A new tester, on real processes, tried a rolling upgrade and a restore, which held. An import did not, which is TF6.
+A new tester, on real processes, tried a rolling upgrade and a restore, which held. An import did not, which is [TF6](bug-TF6-import-with-a-shared-abandoned-name.md).

@@ -219,6 +219,10 @@ Testers of single fixes made these on three or four cores of a full machine. Non
 The last failure of PR56 was traced. The judge dates a partition's progress by its calls. The job had published 1,078 results 3 to 4 s before those statuses, from calls that were 52 s old, so its ranges had just moved and were rightly not called stalled.
 Seed 10115 was the same, and seed 10301 looks so. The judge's rule was left as it is.
 
+## A hundred workers
+`tidewater chaos --seed 10401 --min-workers 60 --max-workers 100 --partitions 128 --duration 100s --patience 4m` ran once, on `d67a7433`, with 101 worker processes on 18 cores. It **passed**, with 178,675 events and every answer checked.
+It had 17 faults, 15 of them during a move, among them the death of a third of the workers and a pause of all. Nine rescales took effect, and the job caught up 46 s after the storm. Many orders timed out, and its state was small, so this says nothing of latency.
+
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
 Its processes were short of cores: the workers logged stalls throughout, and p99 was 1.8 s before any fault. The other suspect is [the search for monitors](bug-K18-parked-inside-synchronized.md) at every wait of a call, which `cda0e40` made cheaper.
