@@ -9,7 +9,7 @@ Found by a tester of the fix of [TE4](bug-TE4-on-late-replaced.md), who had writ
 That fix gave the same object to the function and then to the joins, with no check between them.
 
 ## Fix
-The joins now get the row first, and the function counts as the last branch. So it may change the row. If a `map` before such a join changes a late row in place, the range now blocks, as it does for any branch but the last.
+At first the joins got the row before the function, which was [TG7](bug-TG7-own-late-function-saw-a-changed-row.md). Each now gets an object of its own.
 
 ## Test
 `LateRowsTest.whatThatFunctionDoesToTheRowDoesNotReachTheTable` fails without the fix.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptsCompaction whether it goes on past records that compaction removed before they were read
  * @param deadLetterTopic where bad records go; without one, a bad record holds its range
  * @param warmsUp whether spare workers may run it on samples of the input
- * @param onLate is given the events that go to the late topic
+ * @param onLate each is given the events that go to the late topic
  * @param startsAfter the stages that must have caught up before this one does anything in a new job
  * @param needsWholeBacklog whether even what compaction removed from a new job's backlog is a loss
  */
@@ -36,7 +36,7 @@ public record Stage<K, V>(
         boolean warmsUp,
         KeyedFunction<K, V> function,
         @Nullable TimerFunction<K> onTimer,
-        @Nullable KeyedFunction<K, V> onLate,
+        List<KeyedFunction<K, V>> onLate,
         List<String> startsAfter,
         boolean needsWholeBacklog) {
 
@@ -92,7 +92,7 @@ public record Stage<K, V>(
         private @Nullable View<K> view;
         private boolean warmsUp = true;
         private @Nullable TimerFunction<K> onTimer;
-        private @Nullable KeyedFunction<K, V> onLate;
+        private final List<KeyedFunction<K, V>> onLate = new ArrayList<>();
 
         Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
             this.name = input;
@@ -208,16 +208,10 @@ public record Stage<K, V>(
 
         /**
          * Is given each event that goes to the {@linkplain EventTime#lateTo late topic}, with the earliest timestamp that is not
-         * late. This is how a table's late changes reach its joins. If there are several such functions, each gets the same object, the last one given first.
+         * late. This is how a table's late changes reach its joins. If there are several such functions, each is called in turn, with objects of its own.
          */
         public Builder<K, V> onLate(KeyedFunction<K, V> onLate) {
-            KeyedFunction<K, V> earlier = this.onLate;
-            this.onLate = earlier == null
-                    ? onLate
-                    : (key, value, context) -> {
-                        onLate.process(key, value, context);
-                        earlier.process(key, value, context);
-                    };
+            this.onLate.add(onLate);
             return this;
         }
 
@@ -277,7 +271,7 @@ public record Stage<K, V>(
                     warmsUp,
                     expiry.aroundEvents(function),
                     expiry.aroundTimers(onTimer),
-                    onLate == null ? null : expiry.aroundEvents(onLate),
+                    onLate.stream().map(expiry::aroundEvents).toList(),
                     List.copyOf(startsAfter),
                     needsWholeBacklog)));
         }

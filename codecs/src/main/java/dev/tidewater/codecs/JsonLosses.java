@@ -234,7 +234,9 @@ final class JsonLosses {
                 .introspect(mapper.constructType(written.getClass()))
                 .findProperties()
                 .stream()
-                .filter(property -> property.getInternalName().equals(field.getName()) && property.hasGetter())
+                .filter(property -> property.hasGetter()
+                        && (property.getInternalName().equals(field.getName())
+                                || (property.hasSetter() && !property.hasField())))
                 .map(property -> {
                     property.getGetter().fixAccess(true);
                     return property.getGetter().getValue(written);

@@ -229,6 +229,23 @@ class JsonLossesTest {
         public Set<Long> seen = new LinkedHashSet<>(List.of(20L, 3L, 4L));
     }
 
+    public static class OddlyNamed {
+        private Long kWh;
+
+        public Long getKWh() {
+            return kWh == null ? 0L : kWh;
+        }
+
+        public void setKWh(Long given) {
+            kWh = given;
+        }
+    }
+
+    @Test
+    void soItIsIfJacksonGivesThePropertyAnotherName() {
+        assertThat(JsonCodec.of(OddlyNamed.class).encode(new OddlyNamed())).isNotEmpty();
+    }
+
     public static class Credit {
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         public Long limit = 0L;

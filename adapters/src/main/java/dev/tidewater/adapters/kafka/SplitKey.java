@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Stream;
 
 /** A key whose unread records may lie in several partitions. It is shown them all, and then says from where the next must come. */
 final class SplitKey {
@@ -17,7 +16,6 @@ final class SplitKey {
         long latestMillis;
         int count;
         int taken;
-        boolean goesBackInTime;
 
         /** Kept only if the order goes by them. */
         long[] timestamps = {};
@@ -48,7 +46,6 @@ final class SplitKey {
             }
             share.timestamps[share.count] = millis;
         }
-        share.goesBackInTime |= millis < share.latestMillis;
         share.latestMillis = Math.max(share.latestMillis, millis);
         share.count++;
     }
@@ -70,29 +67,6 @@ final class SplitKey {
             }
         }
         return Optional.empty();
-    }
-
-    /**
-     * The partitions that it went through, by the first and last timestamp in each. Empty if a partition shows that its timestamps
-     * do not say when its records were sent.
-     */
-    List<Integer> pathByTimestamps() {
-        record Visit(long millis, int partition) {}
-        if (shares.stream().anyMatch(share -> share.goesBackInTime)) {
-            return List.of();
-        }
-        List<Visit> visits = shares.stream()
-                .flatMap(share -> Stream.of(
-                        new Visit(share.firstMillis, share.partition), new Visit(share.latestMillis, share.partition)))
-                .sorted(Comparator.comparingLong(Visit::millis))
-                .toList();
-        List<Integer> path = new ArrayList<>();
-        for (Visit visit : visits) {
-            if (path.isEmpty() || path.getLast() != visit.partition()) {
-                path.add(visit.partition());
-            }
-        }
-        return path;
     }
 
     boolean isDone() {

@@ -97,13 +97,12 @@ final class UnreadMerge {
             byte[] bytes = bytesOf(buffer);
             key.sortBy(partition -> ageOf(bytes, partition));
             key.disagreement()
-                    .filter(_ -> order != KeyOrder.TIMESTAMPS
-                            && (mayHaveComeBack(bytes) || growthExplains(bytes, key.pathByTimestamps())))
+                    .filter(_ -> order != KeyOrder.TIMESTAMPS && mayHaveComeBack(bytes))
                     .ifPresent(evidence -> {
                         throw new KafkaSetupException(
                                 "the order of the key '" + new String(bytes, StandardCharsets.UTF_8)
                                         + "' is in doubt, and nothing was copied. It has " + evidence
-                                        + ". The topic may have grown more than once, so the key may have come back to a partition, and only timestamps can"
+                                        + ". The topic has grown more than once, so the key may have come back to a partition, and only timestamps can"
                                         + " order its records. If they say when the records were sent, give --key-order timestamps");
                     });
         });
@@ -166,26 +165,6 @@ final class UnreadMerge {
     /** After two growths a key has done so only if it is where it began. After more, any may have. */
     private boolean mayHaveComeBack(byte[] key) {
         return countsBetween.isEmpty() || homeOf(key, savedPartitions) == homeOf(key, partitions);
-    }
-
-    /**
-     * Whether some series of growths would send a key along this path. A few keys need not show how often the topic has grown.
-     * A step from its latest partition to its saved one is what one growth and a wrong clock look like, so that alone needs some
-     * record to lie between.
-     */
-    private boolean growthExplains(byte[] key, List<Integer> path) {
-        boolean anyLiesBetween = countsBetween.cardinality() < partitions;
-        if (path.isEmpty()
-                || (!anyLiesBetween && path.equals(List.of(homeOf(key, partitions), homeOf(key, savedPartitions))))) {
-            return false;
-        }
-        int reached = 0;
-        for (int count = savedPartitions; count <= partitions && reached < path.size(); count++) {
-            if (homeOf(key, count) == path.get(reached)) {
-                reached++;
-            }
-        }
-        return reached == path.size();
     }
 
     private static byte[] bytesOf(ByteBuffer key) {

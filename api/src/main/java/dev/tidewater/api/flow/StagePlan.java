@@ -110,10 +110,6 @@ final class StagePlan<K, V> {
     Stage<?, ?> build() {
         if (!late.isEmpty() && !passesLateOn) {
             passesLateOn = true;
-            if (settings().onLate() != null) {
-                // The author's function comes next, so it counts as the last branch.
-                late.add((key, value, context) -> {});
-            }
             builder.onLate(late::accept);
         }
         if (isTable && !needsEveryRecord) {

@@ -123,6 +123,24 @@ class LateRowsTest {
         assertThat(joinAfterALatePrice(rig)).containsExactlyInAnyOrder("ann plain 1", "ann scaled 10");
     }
 
+    @Test
+    void thatFunctionDoesNotSeeWhatAMapDoesToTheRow() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            Table<String, byte[]> scaled = pipeline.from(prices().writing(COPIES)
+                            .onLate((key, row, context) -> context.emit(COPIES, key, "was " + row[0])))
+                    .map(row -> {
+                        row[0] *= 10;
+                        return row;
+                    })
+                    .byKey(Codecs.BYTES)
+                    .asTable();
+            joinWith("scaled", scaled, pipeline.from(topic("orders")).byKey());
+        });
+
+        assertThat(joinAfterALatePrice(rig)).containsExactly("ann scaled 10");
+        assertThat(rig.harness.take(COPIES)).extracting(Map.Entry::getValue).containsExactly("was 1");
+    }
+
     private static Stage.Builder<String, byte[]> prices() {
         return Job.reading("rows", Codecs.STRING, Codecs.BYTES)
                 .eventTime(EventTime.<byte[]>ofRecords(Duration.ZERO).lateTo("late"));

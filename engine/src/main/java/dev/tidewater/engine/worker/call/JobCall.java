@@ -419,9 +419,14 @@ public final class JobCall<K, V> implements Context {
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
         if (timestampMillis <= watermark && stage.lateTopic() != null) {
-            if (stage.onLate() != null) {
+            for (int i = 0; i < stage.onLate().size(); i++) {
+                if (i > 0) {
+                    // The last function may have changed them.
+                    decodedKey = decodeKey(batch, index);
+                    value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
+                }
                 timestampMillis = watermark + 1;
-                stage.onLate().process(decodedKey, value, this);
+                stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;
         }

@@ -1,0 +1,15 @@
+# TG8. A getter's default blocked its range if Jackson named the property differently
+
+**Fixed.** Rank 3, outage.
+
+## How it showed
+Found by a tester of the fix of [TG1](bug-TG1-null-that-came-back-as-a-default.md), who had written none of the code. The field was `kWh`, and Jackson calls the property of `getKWh()` `kwh`.
+
+## Cause
+That fix looked for the getter by the field's name.
+
+## Fix
+A property with a getter and a setter, and no field of its name, may stand for the field too.
+
+## Test
+`JsonLossesTest.soItIsIfJacksonGivesThePropertyAnotherName` fails without the fix.
