@@ -369,6 +369,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TG3](bug-TG3-late-rows-in-the-order-of-the-joins.md). Late rows took a flow's branches in another order, and blocked a sound job
 - [TG4](bug-TG4-number-for-an-enum-with-letters.md). A number in a JSON input passed for a constant of an enum whose codes are letters
 - [TG5](bug-TG5-default-beside-a-set.md). JSON state with a getter's default and a set blocked its range
+- [TG6](bug-TG6-one-growth-and-a-clock-that-steps-back.md). A refusal sent the copy of an input that had grown once into the wrong order
+- [TG7](bug-TG7-own-late-function-saw-a-changed-row.md). A job's own function for late events saw a row that a map had changed
+- [TG8](bug-TG8-default-of-an-oddly-named-field.md). A getter's default blocked its range if Jackson named the property differently
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark

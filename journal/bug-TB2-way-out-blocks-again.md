@@ -16,4 +16,4 @@ Every stage that takes tombstones keeps it. That costs a few bytes in their chec
 `CompactedTableTest.AJoinAsOfEventTime.keepsTheAgeOfWhatItHasYetToRead` fails without the fix.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, which held.

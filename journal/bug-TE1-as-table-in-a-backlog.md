@@ -16,4 +16,4 @@ The cost is that of TB1, and one more component of `Stage`.
 `CompactedTableTest.ANewJoinAsOfEventTimeWithAFlowAsItsTable` fails without the fix.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, and tried aborted transactions, a compacted backlog and the way out. They held.

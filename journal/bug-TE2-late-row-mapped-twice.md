@@ -15,4 +15,4 @@ Each step of `LateRecords` is attached once, and the joins branch off behind it,
 `LateRowsTest.itIsMappedOnceHoweverManyJoinsUseTheTable` fails without the fix.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, which held, and found [TG3](bug-TG3-late-rows-in-the-order-of-the-joins.md).

@@ -15,4 +15,4 @@ The builder now keeps every such function, and calls them in turn. A job that se
 `LateRowsTest.theAuthorsOwnFunctionForLateEventsIsStillCalled` fails without the fix.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, which held, and found [TG2](bug-TG2-own-late-function-changed-the-row.md).

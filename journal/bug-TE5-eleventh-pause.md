@@ -14,3 +14,6 @@ The cost is time: a call that is longer than the gaps between pauses ends only w
 
 ## Test
 `PausedRequestsTest.noNumberOfPausesMakesAFailureTheJobs` fails without the fix. It replaces the test of the limit, which asked for the wrong answer.
+
+## Attacked
+A new tester, on real processes, reran the first case, and all 60 results were right. With workers stopped for 50 ms in every 200, one request with no answer stalled its range until that ended, and `status` said so. That tester also read the changed test, which is as strict about answers.

@@ -14,3 +14,6 @@ Such a write still lives from the timer's time, but keeps the start of the value
 
 ## Test
 `TimerBeforeWatermarkTest.whatAnOldEventThenWritesLivesFromThatEventsTime` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

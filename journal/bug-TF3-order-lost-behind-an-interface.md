@@ -15,3 +15,6 @@ A sorted map or set in its natural order still passes, since the declared type p
 
 ## Test
 `JsonLossesTest.anOrderIsLostTooWhereTheFieldIsDeclaredByAnInterface` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

@@ -24,4 +24,4 @@ Following the calls from the constructor and the setters that Jackson uses would
 `MissingPrimitiveTest.aPrimitiveThatOnlyAnUnusedConstructorAssignsMustBeGiven` is expected to fail.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first case, which held.

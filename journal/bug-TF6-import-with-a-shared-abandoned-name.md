@@ -16,4 +16,4 @@ Since [TO3](bug-TO3-import-drops-fields.md) an import checks one state at a time
 `ImportedFieldsTest.aNameThatOneStageAbandonedMayStillBeKeptByAnother` fails without the fix. It also shows that code which declares the abandoned state again is still refused.
 
 ## Attacked
-Not yet by anybody else.
+A new tester, on real processes, reran the first case and imported twice. Wrong code was still refused.

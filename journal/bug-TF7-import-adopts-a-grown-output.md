@@ -19,4 +19,4 @@ It costs a field in the export, which older builds skip. Their exports lack it, 
 `ImportTest.theSizesOfOutputsComeBackButNothingElseAboutWhatWasPublished` fails without the fix. The tester's case was run again, and the job waited until the partitions were adopted.
 
 ## Attacked
-Nobody else has tried yet.
+A new tester, on real processes, reran the first case, and tried an unchanged output and an empty larger one. They held.

@@ -16,3 +16,6 @@ It costs one more small write for each stretch of such elements. The layout has 
 
 ## Test
 `TtlTest.aRemovalFromAListSparesWhatOnlyEarlierEventsSee` fails without the fix.
+
+## Attacked
+A new tester, on real processes, held 15,400 operations out of order against a model, with a kill, a rescale, an export and an import. All were right, and nothing was left unswept.
