@@ -9,7 +9,7 @@ Found by a tester of the fix of [TG1](bug-TG1-null-that-came-back-as-a-default.m
 That fix looked for the getter by the field's name.
 
 ## Fix
-A property with a getter and a setter, and no field of its name, may stand for the field too.
+The names are compared in any case of letters. A first, looser rule was [TJ1](bug-TJ1-another-getter-excused-a-null.md) and [TJ2](bug-TJ2-default-in-a-class-with-no-setter.md).
 
 ## Test
 `JsonLossesTest.soItIsIfJacksonGivesThePropertyAnotherName` fails without the fix.

@@ -234,9 +234,8 @@ final class JsonLosses {
                 .introspect(mapper.constructType(written.getClass()))
                 .findProperties()
                 .stream()
-                .filter(property -> property.hasGetter()
-                        && (property.getInternalName().equals(field.getName())
-                                || (property.hasSetter() && !property.hasField())))
+                .filter(property ->
+                        property.hasGetter() && property.getInternalName().equalsIgnoreCase(field.getName()))
                 .map(property -> {
                     property.getGetter().fixAccess(true);
                     return property.getGetter().getValue(written);

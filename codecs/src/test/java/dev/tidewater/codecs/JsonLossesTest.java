@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -244,6 +246,37 @@ class JsonLossesTest {
     @Test
     void soItIsIfJacksonGivesThePropertyAnotherName() {
         assertThat(JsonCodec.of(OddlyNamed.class).encode(new OddlyNamed())).isNotEmpty();
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public static class LimitedToo extends OddlyNamed {
+        public Long limit = 0L;
+    }
+
+    public static class Created {
+        private final Long kWh;
+
+        @JsonCreator
+        public Created(@JsonProperty("kwh") Long given) {
+            kWh = given;
+        }
+
+        public Long getKWh() {
+            return kWh == null ? 0L : kWh;
+        }
+    }
+
+    @Test
+    void anotherFieldsGetterExcusesNoNull() {
+        LimitedToo unlimited = new LimitedToo();
+        unlimited.limit = null;
+
+        assertRefused(LimitedToo.class, unlimited, ".limit is null");
+    }
+
+    @Test
+    void itsOwnDoesThoughTheClassHasNoSetter() {
+        assertThat(JsonCodec.of(Created.class).encode(new Created(null))).isNotEmpty();
     }
 
     public static class Credit {
