@@ -372,6 +372,8 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TG6](bug-TG6-one-growth-and-a-clock-that-steps-back.md). A refusal sent the copy of an input that had grown once into the wrong order
 - [TG7](bug-TG7-own-late-function-saw-a-changed-row.md). A job's own function for late events saw a row that a map had changed
 - [TG8](bug-TG8-default-of-an-oddly-named-field.md). A getter's default blocked its range if Jackson named the property differently
+- [TJ1](bug-TJ1-another-getter-excused-a-null.md). Another field's getter let a null in JSON state come back as a default
+- [TJ2](bug-TJ2-default-in-a-class-with-no-setter.md). A getter's default still blocked its range if the class had no setter
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark

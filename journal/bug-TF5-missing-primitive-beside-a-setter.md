@@ -3,7 +3,7 @@
 **Open.** Rank 2, wrong answer. If a JSON input's class has a setter or a creator, a record that lacks a primitive with no setter of its own is read with 0 for it, unless that field is private and no code assigns it. Use a Java record, or mark the field `@JsonProperty`.
 
 ## How it showed
-Found by a tester of this round's last fixes, who had written none of the code.
+Found by a tester of earlier fixes, who had written none of the code.
 A class had a private `long kwh` behind a getter, and a setter for `meter`. The input `{"meter":"m"}` was counted with 0 kWh. Without that setter it was a dead letter.
 
 ## Cause

@@ -3,7 +3,7 @@
 **Fixed.** Rank 3, outage.
 
 ## How it showed
-Found by a tester of this round's last fixes, who had written none of the code.
+Found by a tester of earlier fixes, who had written none of the code.
 Two stages kept a state `n`, and one gave it up with `--abandon-state n`. The unedited export was refused by the job's own code, because the other stage "declares the state 'n', which was given up".
 
 ## Cause

@@ -13,3 +13,6 @@ A null is excused only if its getter gives something else, and that is what is r
 
 ## Test
 `JsonLossesTest.onlyTheGetterExcusesANull` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

@@ -13,3 +13,6 @@ At first the joins got the row before the function, which was [TG7](bug-TG7-own-
 
 ## Test
 `LateRowsTest.whatThatFunctionDoesToTheRowDoesNotReachTheTable` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

@@ -13,3 +13,6 @@ Each branch reserves its place when it is described. It costs nothing.
 
 ## Test
 `LateRowsTest.itTakesTheBranchesInTheirOwnOrderAndNotInThatOfTheJoins` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

@@ -13,3 +13,6 @@ Characters are checked too.
 
 ## Test
 `JsonInputsTest.norOfOneWhoseCodesAreLetters` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

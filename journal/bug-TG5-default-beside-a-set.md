@@ -15,3 +15,6 @@ The tester also showed a cost of [TF3](bug-TF3-order-lost-behind-an-interface.md
 
 ## Test
 `JsonLossesTest.onlyTheGetterExcusesANull` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

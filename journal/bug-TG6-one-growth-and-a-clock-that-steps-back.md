@@ -13,3 +13,6 @@ That fix was taken out, since one growth and a wrong clock are far likelier than
 
 ## Test
 `UnreadMergeTest.oneGrowthAndAClockThatStepsBackAreCopiedByPartitions` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first case, which held.

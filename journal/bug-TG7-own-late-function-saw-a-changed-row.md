@@ -13,3 +13,6 @@ A stage now has a list of functions for late events, and the engine decodes the 
 
 ## Test
 `LateRowsTest.thatFunctionDoesNotSeeWhatAMapDoesToTheRow` fails without the fix.
+
+## Attacked
+A new tester, on real processes, reran the first cases, and gave a stage three such functions, of which two change the row. Each got its own.

@@ -45,3 +45,6 @@ Testers who had written none of these changes read them.
 | `AwkwardInputTest` forges its timer past a new guard | As strict. |
 | `SilentMistakesTest` calls `encodeOutput` for `encode` | The assertions are the same, but nothing there now bounds the work of `encode` on nested sets. |
 | The simulator's `fenceProducer` | It always succeeds once it reaches the leader, so random seeds never meet a broker that declines. |
+| `PausedRequestsTest` wants the right answer after 100 pauses, where it had wanted the fallback | As strict about answers. It no longer asks that a throttled worker learn that a service is down, which is the cost of [TE5](bug-TE5-eleventh-pause.md). |
+| `FieldChangesTest` expects four more refusals | Stricter. |
+| The tests of TF4 and of H22's trims became expected failures when those fixes were taken out | Both still show their bugs strictly. |

@@ -219,6 +219,24 @@ Testers of single fixes made these on three or four cores of a full machine. Non
 The last failure of PR56 was traced. The judge dates a partition's progress by its calls. The job had published 1,078 results 3 to 4 s before those statuses, from calls that were 52 s old, so its ranges had just moved and were rightly not called stalled.
 Seed 10115 was the same, and seed 10301 looks so. The judge's rule was left as it is.
 
+## The last runs
+A tester who had written none of the code made these, each once. The first nine are of `d1e04943`, and ran side by side on a full machine. p99 was about 3 s before any fault, so they say nothing of PR8; [the benchmarks](cost-of-the-fixes.md#the-last-fixes) do.
+After that build, the change of H22's trims and the refusal of TF4 were taken out again, and TG7, TG8, TJ1 and TJ2 were fixed. The last two runs are of `97af6600`, which lacks only the fixes of TJ1 and TJ2, in `JsonCodec`.
+
+| seed | seconds, trap or trials | verdict |
+| --- | --- | --- |
+| 10501 | all the usual trials, with a storm of 60 s | Passed, with 152,012 events and 51 faults. |
+| 10502 | 200 | Passed, with 406,284 events and 50 faults. |
+| 10503 | `old-voter` | Passed, with 32,237 events. |
+| 10504 | `empty-voter` | Passed, with 32,258 events. |
+| 10505 | `wrong-clock-at-start`, `suspension` | Passed, with 34,772 events. |
+| 10506 | `forgotten-producer` | Passed, with 45,980 events. |
+| 10507 | `forgotten-after-a-cut` | Passed, with 45,889 events. |
+| 10508 | `frozen-through-replace` | Passed, with 22,190 events. |
+| 10509 | `new-release`, from `2c11d9d9` | Passed, with 138,053 events and 11 faults. |
+| 10601 | `lost-journal` | Passed, with 60,360 events. The journal was deleted three times. |
+| 10602 | `journal-lost-in-a-savepoint` | Passed, with 17,648 events. |
+
 ## A hundred workers
 `tidewater chaos --seed 10401 --min-workers 60 --max-workers 100 --partitions 128 --duration 100s --patience 4m` ran once, on `d67a7433`, with 101 worker processes on 18 cores. It **passed**, with 178,675 events and every answer checked.
 It had 17 faults, 15 of them during a move, among them the death of a third of the workers and a pause of all. Nine rescales took effect, and the job caught up 46 s after the storm. Many orders timed out, and its state was small, so this says nothing of latency.
