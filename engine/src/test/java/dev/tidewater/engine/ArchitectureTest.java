@@ -87,10 +87,10 @@ class ArchitectureTest {
     private static ArchRule partUsesNoneOf(String part, String others) {
         return noClasses()
                 .that()
-                .resideInAPackage("..engine.control." + part)
+                .resideInAPackage("..engine.controller." + part)
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("..engine.control.[" + others + "]");
+                .resideInAPackage("..engine.controller.[" + others + "]");
     }
 
     private static ArchRule noClassLike(String pattern) {

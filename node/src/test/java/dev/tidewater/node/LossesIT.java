@@ -3,9 +3,9 @@ package dev.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidewater.engine.checkpoint.RunName;
-import dev.tidewater.engine.control.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -184,7 +184,7 @@ class LossesIT {
     @Test
     @Order(4)
     void aDeletedControlLogIsRecoveredWithNothingLost() throws Exception {
-        String instance = RunName.parse(runs().getFirst()).orElseThrow().instance();
+        String instance = SstName.parse(runs().getFirst()).orElseThrow().instance();
         cluster.kill("c1");
         List<String> earlier = objects(ControlCopies::isCopy);
         cluster.upCold().succeeds();
@@ -202,7 +202,7 @@ class LossesIT {
     @Test
     @Order(5)
     void withoutItsControlLogTheJobStartsOnlyWhenTheOldOneIsGivenUp() throws Exception {
-        String instance = RunName.parse(runs().getFirst()).orElseThrow().instance();
+        String instance = SstName.parse(runs().getFirst()).orElseThrow().instance();
         cluster.kill("c1");
         cluster.kill("w1");
         delete(TOPICS.control());

@@ -5,9 +5,9 @@ import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.RpcEndpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -19,11 +19,11 @@ import java.util.concurrent.CompletableFuture;
 final class Peer implements AutoCloseable {
     private final EventLoop loop = new EventLoop("peer", Throwable::printStackTrace);
     private final TcpNetwork network;
-    private final Exchange exchange;
+    private final RpcEndpoint exchange;
 
     Peer(Optional<MutualTls> tls) throws IOException {
         network = TcpNetwork.bind(new InetSocketAddress("127.0.0.1", 0), "127.0.0.1", tls, loop);
-        exchange = new Exchange(loop, network, new SplittableRandom());
+        exchange = new RpcEndpoint(loop, network, new SplittableRandom());
     }
 
     /** Whether the node said anything at all, even that it declines. */

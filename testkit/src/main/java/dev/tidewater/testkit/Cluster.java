@@ -1,19 +1,19 @@
 package dev.tidewater.testkit;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.Controller;
-import dev.tidewater.engine.control.savepoints.Origin;
-import dev.tidewater.engine.control.storage.Site;
-import dev.tidewater.engine.memory.MemoryDisk;
-import dev.tidewater.engine.memory.MemoryLog;
-import dev.tidewater.engine.memory.MemoryStore;
+import dev.tidewater.engine.controller.Controller;
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Witness;
+import dev.tidewater.engine.port.memory.MemoryDisk;
+import dev.tidewater.engine.port.memory.MemoryLog;
+import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
@@ -21,8 +21,8 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.WorkerInfo;
-import dev.tidewater.engine.scaling.Scaling;
-import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -254,9 +254,9 @@ final class Cluster {
     }
 
     private Ports portsAt(Address address) {
-        Witness witness = new Witness() {
+        CoverageSink witness = new CoverageSink() {
             @Override
-            public void saw(Rare rare) {}
+            public void saw(CoverageMark rare) {}
 
             @Override
             public void sawJobThrow(Throwable error) {

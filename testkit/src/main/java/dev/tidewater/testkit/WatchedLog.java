@@ -1,12 +1,12 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.memory.MemoryLog;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,15 +7,15 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.KnownBug;
-import dev.tidewater.engine.checkpoint.StateNote;
-import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.log.Provenance;
+import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.schema.Code;
-import dev.tidewater.engine.schema.JobSchema;
-import dev.tidewater.engine.schema.Trust;
-import dev.tidewater.engine.schema.UndeclaredStates;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.checkpoint.StateNote;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Trust;
+import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.wire.WireFormat;
 import java.io.IOException;
 import java.net.URL;
@@ -83,7 +83,7 @@ class ChangedCodecTest {
             first, bytes[at + 1] | bytes[at + 1], first
             """)
     void aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused(String before, String after) throws Exception {
-        Provenance running = ranAs(code(SOURCE));
+        SchemaHistory running = ranAs(code(SOURCE));
         Code changed = code(SOURCE.replace(before, after));
 
         assertThat(running.obstacleTo(changed).orElse("")).contains("has changed", "--same-fields meter");
@@ -93,7 +93,7 @@ class ChangedCodecTest {
     @Test
     void aCodecWhoseMeaningComesFromASettingIsRefusedWhenThatChanges() throws Exception {
         String source = SOURCE.replace("(byte) number", "(byte) (number * Integer.getInteger(\"meters.scale\", 1))");
-        Provenance running = ranAs(code(source));
+        SchemaHistory running = ranAs(code(source));
         System.setProperty("meters.scale", "2");
         Optional<String> refusal;
         try {
@@ -131,7 +131,7 @@ class ChangedCodecTest {
     @Test
     void anotherJarIsVouchedForOnceAfterAReleaseThatTookNoFingerprints() throws Exception {
         Job job = declaring(compile(SOURCE));
-        Provenance earlier = ranAs(new Code("old", JobSchema.of(job, List.of()), List.of()));
+        SchemaHistory earlier = ranAs(new Code("old", JobSchema.of(job, List.of()), List.of()));
         Code other = Code.of(job, "other", List.of());
 
         assertThat(earlier.obstacleTo(Code.of(job, "old", List.of()))).isEmpty();
@@ -211,8 +211,8 @@ class ChangedCodecTest {
         });
     }
 
-    private static Provenance ranAs(Code code) {
-        return new Provenance(Optional.empty(), List.of(), Optional.empty()).with(code);
+    private static SchemaHistory ranAs(Code code) {
+        return new SchemaHistory(Optional.empty(), List.of(), Optional.empty()).with(code);
     }
 
     private Code code(String source) throws IOException, ReflectiveOperationException {

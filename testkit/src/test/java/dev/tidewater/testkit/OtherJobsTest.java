@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Command;
@@ -12,6 +11,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.client.Client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

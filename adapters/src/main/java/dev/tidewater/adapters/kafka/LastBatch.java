@@ -1,10 +1,10 @@
 package dev.tidewater.adapters.kafka;
 
-import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Result.Done;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -36,7 +36,7 @@ record LastBatch(Connections connections, Offsets offsets, Leader leader, long o
     }
 
     /** For a command, which may block. */
-    static boolean isLost(Log log, Partition partition, ReadEnd read) {
+    static boolean isLost(Log log, Partition partition, LeaderEpochEnd read) {
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             CompletableFuture<Result<Done>> answer = new CompletableFuture<>();

@@ -1,6 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
-import dev.tidewater.engine.port.Gathering;
+import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -63,7 +63,7 @@ final class Offsets {
     }
 
     void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
-        Gathering<Position> ends = new Gathering<>(partitions, routes.watching(then));
+        AllOf<Position> ends = new AllOf<>(partitions, routes.watching(then));
         for (int index = 0; index < partitions; index++) {
             estimateEnd(new Partition(topic, index), ends.part(index));
         }

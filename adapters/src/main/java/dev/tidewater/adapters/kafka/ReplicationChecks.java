@@ -1,6 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
-import dev.tidewater.engine.port.Gathering;
+import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Result.Done;
@@ -71,7 +71,7 @@ final class ReplicationChecks {
         }
         topic.surveying = true;
         long startMillis = timers.nowMillis();
-        Gathering<Long> survey = new Gathering<>(partitions, result -> {
+        AllOf<Long> survey = new AllOf<>(partitions, result -> {
             topic.surveying = false;
             List<Consumer<Result<Long>>> timings = List.copyOf(topic.timings);
             topic.timings.clear();

@@ -1,14 +1,14 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.api.Partitioner;
-import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Topics;
-import dev.tidewater.engine.savepoint.SavedPositions;
-import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.savepoint.SavedPositions;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.time.MixedRecords;
 import java.io.IOException;
 import java.time.Duration;
@@ -295,7 +295,7 @@ public final class UnreadCopy {
     }
 
     /** Shows a loss even if the log has grown over it. The consumer must have the partition, and reset no offsets by itself. */
-    static Optional<String> lostTail(KafkaConsumer<?, ?> consumer, TopicPartition partition, ReadEnd read) {
+    static Optional<String> lostTail(KafkaConsumer<?, ?> consumer, TopicPartition partition, LeaderEpochEnd read) {
         try {
             // A position is checked against the log only if the consumer knows the partition's leader when it is set.
             consumer.endOffsets(List.of(partition));
@@ -309,14 +309,14 @@ public final class UnreadCopy {
     }
 
     /** The same for a loss that kept its leader epoch. It blocks, so the log must answer on another thread. */
-    static Optional<String> lostBatch(Log log, TopicPartition partition, ReadEnd read) {
+    static Optional<String> lostBatch(Log log, TopicPartition partition, LeaderEpochEnd read) {
         return read.hasLastBatch()
                         && LastBatch.isLost(log, new Partition(partition.topic(), partition.partition()), read)
                 ? Optional.of(lossBefore(partition, read))
                 : Optional.empty();
     }
 
-    private static String lossBefore(TopicPartition partition, ReadEnd read) {
+    private static String lossBefore(TopicPartition partition, LeaderEpochEnd read) {
         return partition + ": it has lost records that had been read, before offset " + read.offset()
                 + ". They stay in the state, and those that have taken their offsets are skipped";
     }

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidewater.engine.checkpoint.ReadEnd;
-import dev.tidewater.engine.commit.EndSearch;
+import dev.tidewater.engine.journal.output.EndSearch;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -101,7 +101,8 @@ class LoneCopyIT {
             assertThat(kafka.log.unseenRestarts()).isNotEqualTo(restarts);
             assertThat(TruncationIT.hasLost(kafka, lostReceipt)).isTrue();
             assertThat(TruncationIT.hasLost(kafka, keptReceipt)).isFalse();
-            ReadEnd saved = new ReadEnd(5, read.leaderEpoch(), read.seal().lastBatch());
+            LeaderEpochEnd saved =
+                    new LeaderEpochEnd(5, read.leaderEpoch(), read.seal().lastBatch());
             assertThat(LastBatch.isLost(kafka.log, partition, saved)).isTrue();
 
             answerTo(kafka, (Consumer<Result<Result.Done>> then) -> kafka.log.trim(partition, 5, then));

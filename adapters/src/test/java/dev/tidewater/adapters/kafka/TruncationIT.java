@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -12,6 +11,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -68,9 +68,9 @@ class TruncationIT {
                 TopicPartition copied = new TopicPartition(partition.topic(), 0);
                 consumer.assign(List.of(copied));
                 consumer.pause(List.of(copied));
-                assertThat(UnreadCopy.lostTail(consumer, copied, new ReadEnd(5, lostEpoch)))
+                assertThat(UnreadCopy.lostTail(consumer, copied, new LeaderEpochEnd(5, lostEpoch)))
                         .isPresent();
-                assertThat(UnreadCopy.lostTail(consumer, copied, new ReadEnd(2, lostEpoch)))
+                assertThat(UnreadCopy.lostTail(consumer, copied, new LeaderEpochEnd(2, lostEpoch)))
                         .isEmpty();
             }
 

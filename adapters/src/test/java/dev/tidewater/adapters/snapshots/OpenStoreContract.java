@@ -1,6 +1,6 @@
 package dev.tidewater.adapters.snapshots;
 
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.StoreContract;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +20,7 @@ abstract class OpenStoreContract extends StoreContract {
     abstract String location();
 
     @Override
-    protected Store connect() throws IOException {
+    protected ObjectStore connect() throws IOException {
         opened.add(Stores.open(location()));
         return opened.getLast();
     }

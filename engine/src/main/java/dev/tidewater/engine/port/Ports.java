@@ -9,11 +9,12 @@ public record Ports(
         Network network,
         Tasks tasks,
         Disk disk,
-        Store store,
+        ObjectStore store,
         RandomGenerator random,
-        Witness witness) {
+        CoverageSink witness) {
 
-    public Ports(Loop loop, Log log, Network network, Tasks tasks, Disk disk, Store store, RandomGenerator random) {
+    public Ports(
+            Loop loop, Log log, Network network, Tasks tasks, Disk disk, ObjectStore store, RandomGenerator random) {
         this(loop, log, network, tasks, disk, store, random, rare -> {});
     }
 
@@ -21,7 +22,7 @@ public record Ports(
         return new Ports(loop, log, network, tasks, other, store, random, witness);
     }
 
-    public Ports withStore(Store other) {
+    public Ports withStore(ObjectStore other) {
         return new Ports(loop, log, network, tasks, disk, other, random, witness);
     }
 }

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;

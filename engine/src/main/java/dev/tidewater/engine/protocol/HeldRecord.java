@@ -1,6 +1,6 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.wire.Field;
 
 /**

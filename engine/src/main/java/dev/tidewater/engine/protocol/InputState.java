@@ -1,8 +1,8 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 

@@ -139,7 +139,7 @@ public record JobStatus(
             @Field(1) WorkerInfo info,
             @Field(2) Term term,
             @Field(3) Role role,
-            @Field(4) Stance stance,
+            @Field(4) Readiness stance,
             @Field(5) List<RangeStatus> ranges,
             @Field(6) Counters counters) {}
 

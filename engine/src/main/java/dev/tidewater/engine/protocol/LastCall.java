@@ -25,7 +25,7 @@ public record LastCall(
         @Field(8) Epoch newestEpoch,
         @Field(value = 63, optional = true) boolean exhausted) {
     /** Empty if it was another job's. */
-    public Optional<CallSite> siteIn(Layout layout) {
+    public Optional<CallSite> siteIn(JobTopology layout) {
         if (instanceHash != layout.instance().hashCode()
                 || partition < 0
                 || partition >= layout.firstPartitionOf(layout.inputs().size())) {

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
-import dev.tidewater.engine.run.Run;
-import dev.tidewater.engine.schema.Code;
-import dev.tidewater.engine.schema.Trust;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.Trust;
+import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
@@ -190,7 +190,7 @@ public sealed interface Message {
     record Assignment(
             @Field(1) Address controller,
             @Field(2) long version,
-            @Field(3) Layout layout,
+            @Field(3) JobTopology layout,
             @Field(4) Admission admission,
             @Field(5) List<Grant> grants,
             @Field(6) boolean dismissed,
@@ -240,7 +240,7 @@ public sealed interface Message {
     @Case(16)
     record LostRuns(
             @Field(1) long nonce,
-            @Field(2) List<Run> runs,
+            @Field(2) List<SstFile> runs,
             @Field(53) Optional<ScrubStatus> scrub,
             @Field(100) List<Checkpoint> seen,
             @Field(101) List<Epoch> strayed)

@@ -15,9 +15,9 @@ public final class OwnJob {
     private final Ports ports;
     private final Settings settings;
     private final Topics topics;
-    private final Exchange exchange;
+    private final RpcEndpoint exchange;
 
-    private OwnJob(Ports ports, Settings settings, Topics topics, Exchange exchange) {
+    private OwnJob(Ports ports, Settings settings, Topics topics, RpcEndpoint exchange) {
         this.ports = ports;
         this.settings = settings;
         this.topics = topics;
@@ -25,7 +25,7 @@ public final class OwnJob {
     }
 
     /** @param onFound runs once, when Kafka has first answered */
-    public static void watch(Ports ports, Settings settings, Topics topics, Exchange exchange, Runnable onFound) {
+    public static void watch(Ports ports, Settings settings, Topics topics, RpcEndpoint exchange, Runnable onFound) {
         exchange.speakFor(new JobId(topics.job(), TopicId.UNKNOWN));
         new OwnJob(ports, settings, topics, exchange).look(onFound);
     }

@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param offset the next input offset after its last commit
  * @param lag how far its partition goes on beyond that, or {@link #UNKNOWN}
  * @param watermark the event time through which it has finished, timers included; empty until it has one
- * @param load see {@link dev.tidewater.engine.placement.Holding#load}
+ * @param load see {@link dev.tidewater.engine.controller.placement.Holding#load}
  * @param bytesLeft state that has yet to land
  * @param problem why it makes no progress, if it does not
  * @param blockedOn the record or timer that it cannot get past, if skipping that would help

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.RecoveryPoint;
-import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.storage.checkpoint.Restatement;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +31,7 @@ import java.util.Optional;
  * @param lateCopies all that it watches for, if it has a release or a fallback. The job can go on from those with no journal to find them in
  */
 public record Report(
-        @Field(1) Stance stance,
+        @Field(1) Readiness stance,
         @Field(2) Restatement restatement,
         @Field(3) RecoveryPoint recoveryPoint,
         @Field(4) List<Checkpoint> released,

@@ -1,14 +1,14 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.cell.PageQuery;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Address;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -40,7 +40,7 @@ public sealed interface Request {
     /** A piece of a run's file. Answered with {@link Response.Bytes}. */
     @Case(4)
     record ReadRun(
-            @Field(1) Layer layer,
+            @Field(1) SstView layer,
             @Field(2) long position,
             @Field(3) int length) implements OfSource {}
 

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Partitioner;
-import dev.tidewater.engine.cell.PackedKey;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.cell.PackedKey;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 

@@ -1,6 +1,6 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.run.Damage;
+import dev.tidewater.engine.storage.sst.Damage;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 

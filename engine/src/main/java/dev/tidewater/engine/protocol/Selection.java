@@ -1,7 +1,7 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.wire.Field;
 
 /**

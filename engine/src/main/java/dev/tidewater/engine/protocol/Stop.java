@@ -1,7 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.port.OutputMark;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

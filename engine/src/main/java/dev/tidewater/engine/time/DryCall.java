@@ -13,7 +13,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
-import dev.tidewater.engine.commit.OutputTopic;
+import dev.tidewater.engine.journal.output.OutputTopic;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.protocol.Settings;
 

@@ -33,9 +33,9 @@ public final class Envelope {
                 .array();
     }
 
-    public static byte[] ofMarks(List<Mark> marks) {
+    public static byte[] ofMarks(List<RangeWatermark> marks) {
         ByteBuffer out = ByteBuffer.allocate(1 + MARK_BYTES * marks.size()).put(MARKS);
-        for (Mark mark : marks) {
+        for (RangeWatermark mark : marks) {
             Range range = mark.range();
             out.putInt(range.partition())
                     .putInt(range.slice().from())
@@ -57,12 +57,12 @@ public final class Envelope {
         return ByteBuffer.wrap(records.data()).getLong(records.valueStarts()[index] + 1);
     }
 
-    static List<Mark> marksOf(Records records, int index) {
+    static List<RangeWatermark> marksOf(Records records, int index) {
         ByteBuffer in =
                 ByteBuffer.wrap(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
-        List<Mark> marks = new ArrayList<>();
+        List<RangeWatermark> marks = new ArrayList<>();
         while (in.hasRemaining()) {
-            marks.add(new Mark(new Range(in.getInt(), new Slice(in.getInt(), in.getInt())), in.getLong()));
+            marks.add(new RangeWatermark(new Range(in.getInt(), new Slice(in.getInt(), in.getInt())), in.getLong()));
         }
         return marks;
     }

@@ -73,7 +73,7 @@ public final class Frontier implements WatermarkRule {
         return !Envelope.holdsMarks(records, index);
     }
 
-    private void take(Mark mark) {
+    private void take(RangeWatermark mark) {
         Steps steps = senders.get(mark.range().partition());
         if (steps != null) {
             lowest.computeIfPresent(steps.lowest, (_, count) -> count == 1 ? null : count - 1);

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
-import dev.tidewater.engine.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.charset.StandardCharsets;
@@ -78,7 +78,7 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
     }
 
     /** Of a name; or, of a bound among the names, the earliest that can follow it. */
-    static long timeOf(byte[] name) {
+    public static long timeOf(byte[] name) {
         return Codecs.LONG.decode(name.length < KEY_AT ? Arrays.copyOf(name, KEY_AT) : name, TIME_AT, Long.BYTES);
     }
 

@@ -28,7 +28,7 @@ public record TimerHold(long fromMillis, long untilMillis) {
     }
 
     /** How much longer it holds its timer, or 0. */
-    long millisLeftAt(long latestMillis) {
+    public long millisLeftAt(long latestMillis) {
         return latestMillis >= fromMillis && latestMillis < untilMillis ? untilMillis - latestMillis : 0;
     }
 }

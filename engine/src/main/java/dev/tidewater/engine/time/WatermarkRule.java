@@ -1,8 +1,8 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.util.Optional;
 
 /** What one range learns about time from all the records of its partition, in order. It may forget: that only delays. */

@@ -3,7 +3,7 @@
  *
  * <p>A range's watermark is part of its checkpoint, and a {@link dev.tidewater.engine.time.WatermarkRule} raises it as
  * records are read. Its timers are ordinary cells, kept in order of time under one made-up key for each
- * {@linkplain dev.tidewater.engine.keyspace.Grains grain} of its slice. So they are committed, moved, split and recovered
+ * {@linkplain dev.tidewater.engine.keyspace.KeyGroups grain} of its slice. So they are committed, moved, split and recovered
  * by the code that does so for all state, and a new owner finds what is due in one round trip.
  */
 package dev.tidewater.engine.time;

@@ -3,9 +3,9 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.worker.call.JobFrames;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -35,7 +35,7 @@ public final class CallWatch {
             Admission admission, long heartbeats, Optional<RunningCall.Place> call, Optional<Epoch> newestEpoch) {}
 
     private final Settings settings;
-    private final Exchange exchange;
+    private final RpcEndpoint exchange;
     private final List<Address> controllers;
     private final String build;
     private final Supplier<Optional<Glimpse>> term;
@@ -51,7 +51,7 @@ public final class CallWatch {
 
     CallWatch(
             Settings settings,
-            Exchange exchange,
+            RpcEndpoint exchange,
             List<Address> controllers,
             String build,
             Supplier<Optional<Glimpse>> term,

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.worker.migration.TermContext;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -16,7 +16,7 @@ final class ControllerLink {
     /** Two failure timeouts. Beats are counted and not time, since a worker that was paused could not have heard. */
     private static final int MOST_UNANSWERED_BEATS = 12;
 
-    private final Facilities facilities;
+    private final TermContext facilities;
     private final Loop loop;
     private final List<Address> controllers;
     private final Supplier<Report> report;
@@ -27,7 +27,7 @@ final class ControllerLink {
     private final AtomicLong serial = new AtomicLong();
     private boolean reportScheduled;
 
-    ControllerLink(Facilities facilities, List<Address> controllers, Supplier<Report> report) {
+    ControllerLink(TermContext facilities, List<Address> controllers, Supplier<Report> report) {
         this.facilities = facilities;
         this.loop = facilities.ports().loop();
         this.controllers = controllers;
@@ -75,7 +75,7 @@ final class ControllerLink {
     private void send() {
         reportScheduled = false;
         Admission admission = facilities.admission();
-        Exchange exchange = facilities.exchange();
+        RpcEndpoint exchange = facilities.exchange();
         Message.Heartbeat heartbeat = new Message.Heartbeat(
                 admission.term(),
                 admission.nonce(),

@@ -1,23 +1,23 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.port.Loop;
-import dev.tidewater.engine.worker.committing.Committer;
-import dev.tidewater.engine.worker.processing.HeldRange;
-import dev.tidewater.engine.worker.processing.Workshop;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.task.TaskContext;
 import java.util.Collection;
 import java.util.List;
 
 /** Now and then gives the controller checkpoints that need no journal, in case that is lost together with this worker. */
 final class FallbackOffers {
     private final Committer committer;
-    private final Collection<HeldRange> ranges;
+    private final Collection<RangeTask> ranges;
     private final Loop loop;
     private final long intervalNanos;
     private long dueNanos;
     private List<Checkpoint> ready = List.of();
 
-    FallbackOffers(Workshop workshop, Collection<HeldRange> ranges) {
+    FallbackOffers(TaskContext workshop, Collection<RangeTask> ranges) {
         this.committer = workshop.committer();
         this.ranges = ranges;
         this.loop = workshop.facilities().ports().loop();

@@ -2,9 +2,9 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.worker.committing.Committer;
-import dev.tidewater.engine.worker.processing.HeldRange;
-import dev.tidewater.engine.worker.processing.Processor;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.task.RangeProcessor;
+import dev.tidewater.engine.worker.task.RangeTask;
 import java.util.Collection;
 
 /**
@@ -16,12 +16,12 @@ import java.util.Collection;
  */
 final class JournalWaiver {
     private final Committer committer;
-    private final Collection<HeldRange> ranges;
+    private final Collection<RangeTask> ranges;
     private boolean ordered;
     private boolean draftCounted;
     private int resumptionsTaken;
 
-    JournalWaiver(Committer committer, Collection<HeldRange> ranges) {
+    JournalWaiver(Committer committer, Collection<RangeTask> ranges) {
         this.committer = committer;
         this.ranges = ranges;
     }
@@ -44,8 +44,8 @@ final class JournalWaiver {
         if (!draftCounted) {
             return;
         }
-        for (HeldRange range : ranges) {
-            range.whileOpen().map(Processor::state).ifPresent(state -> {
+        for (RangeTask range : ranges) {
+            range.whileOpen().map(RangeProcessor::state).ifPresent(state -> {
                 if (state.lineage().spans().isEmpty()) {
                     range.release();
                 } else {

@@ -1,14 +1,14 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.lineage.LineageCopy;
-import dev.tidewater.engine.lineage.Upkeep;
-import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.worker.lsm.LsmMaintenance;
+import dev.tidewater.engine.worker.lsm.ManifestRewrite;
+import dev.tidewater.engine.worker.migration.TermContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +27,12 @@ final class PartCopies {
     private static final int TIMEOUTS_UNTIL_FORSAKEN = 8;
 
     private static final class Part {
-        final LineageCopy copy;
-        final TreeMap<Integer, Upkeep.Inherited> spans = new TreeMap<>();
+        final ManifestRewrite copy;
+        final TreeMap<Integer, LsmMaintenance.Inherited> spans = new TreeMap<>();
         final int spanCount;
         Optional<Checkpoint> saved = Optional.empty();
 
-        Part(LineageCopy copy, int spanCount) {
+        Part(ManifestRewrite copy, int spanCount) {
             this.copy = copy;
             this.spanCount = spanCount;
         }
@@ -40,12 +40,12 @@ final class PartCopies {
 
     private record Name(SavepointId savepoint, Epoch epoch) {}
 
-    private final Facilities facilities;
+    private final TermContext facilities;
     private final Map<Name, Part> parts = new LinkedHashMap<>();
     private @Nullable Part inHand;
     private long askedNanos;
 
-    PartCopies(Facilities facilities) {
+    PartCopies(TermContext facilities) {
         this.facilities = facilities;
     }
 
@@ -78,7 +78,7 @@ final class PartCopies {
     /** The spans of all parts are asked for together, so that they share one pass over each journal. */
     private Part begin(Name name, Checkpoint source) {
         Part part = new Part(
-                new LineageCopy(
+                new ManifestRewrite(
                         facilities.ports().loop(),
                         facilities.shelf(),
                         name.savepoint().instance(),
@@ -88,7 +88,7 @@ final class PartCopies {
             int index = i;
             Span span = source.spans().get(i);
             facilities.replay().read(span, sections -> {
-                part.spans.put(index, new Upkeep.Inherited(span.slice(), sections));
+                part.spans.put(index, new LsmMaintenance.Inherited(span.slice(), sections));
                 copyNext();
             });
         }

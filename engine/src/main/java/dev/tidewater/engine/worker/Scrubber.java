@@ -1,17 +1,17 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.Restatement;
-import dev.tidewater.engine.checkpoint.RunName;
-import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.ScrubStatus;
-import dev.tidewater.engine.run.Damage;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.run.RunCheck;
-import dev.tidewater.engine.run.RunFiles;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Restatement;
+import dev.tidewater.engine.storage.checkpoint.SstName;
+import dev.tidewater.engine.storage.sst.Damage;
+import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstVerifier;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.worker.migration.TermContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -44,36 +44,36 @@ final class Scrubber {
 
     /** One layer's place in the rounds. */
     private final class Turn {
-        final Layer layer;
-        RunCheck inStore;
-        RunCheck onDisk;
+        final SstView layer;
+        SstVerifier inStore;
+        SstVerifier onDisk;
         boolean unread;
         Optional<Damage> damage = Optional.empty();
         long dueNanos;
 
-        Turn(Layer layer) {
+        Turn(SstView layer) {
             this.layer = layer;
-            this.inStore = new RunCheck(layer, ports.store()::read);
-            this.onDisk = new RunCheck(layer, ports.disk()::read);
+            this.inStore = new SstVerifier(layer, ports.store()::read);
+            this.onDisk = new SstVerifier(layer, ports.disk()::read);
             this.unread = !isOwn(layer);
             this.dueNanos = unread ? ports.loop().nanos() : nanosAfter(COLLECTIONS_PER_ROUND);
         }
 
         void beginNextRound() {
-            inStore = new RunCheck(layer, ports.store()::read);
-            onDisk = new RunCheck(layer, ports.disk()::read);
+            inStore = new SstVerifier(layer, ports.store()::read);
+            onDisk = new SstVerifier(layer, ports.disk()::read);
             dueNanos = nanosAfter(COLLECTIONS_PER_ROUND);
         }
     }
 
-    private final Facilities facilities;
+    private final TermContext facilities;
     private final Ports ports;
     private final Supplier<Restatement> restatement;
     private final BooleanSupplier isMoving;
-    private final Map<Layer, Turn> turns = new LinkedHashMap<>();
+    private final Map<SstView, Turn> turns = new LinkedHashMap<>();
     private List<Checkpoint> known = List.of();
 
-    Scrubber(Facilities facilities, Supplier<Restatement> restatement, BooleanSupplier isMoving) {
+    Scrubber(TermContext facilities, Supplier<Restatement> restatement, BooleanSupplier isMoving) {
         this.facilities = facilities;
         this.ports = facilities.ports();
         this.restatement = restatement;
@@ -101,7 +101,7 @@ final class Scrubber {
         List<Checkpoint> latest = restatement.get().checkpoints();
         if (latest != known) {
             known = latest;
-            Set<Layer> layers = latest.stream()
+            Set<SstView> layers = latest.stream()
                     .flatMap(checkpoint -> checkpoint.layers().stream())
                     .collect(Collectors.toCollection(LinkedHashSet::new));
             turns.keySet().retainAll(layers);
@@ -143,7 +143,7 @@ final class Scrubber {
 
     /** Only after the store's copy has been found good, since that is what replaces a bad one. */
     private void readDisk(Turn turn) {
-        RunFiles files = facilities.shelf().files();
+        SstFiles files = facilities.shelf().files();
         if (!files.isLocal(turn.layer)) {
             turn.beginNextRound();
             start();
@@ -164,8 +164,8 @@ final class Scrubber {
         });
     }
 
-    private boolean isOwn(Layer layer) {
-        return RunName.parse(layer.run().name())
+    private boolean isOwn(SstView layer) {
+        return SstName.parse(layer.run().name())
                 .filter(name -> name.instance().equals(facilities.instance())
                         && name.writer().equals(facilities.admission().term()))
                 .isPresent();

@@ -1,17 +1,17 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.lineage.Lineage;
-import dev.tidewater.engine.migration.Facilities;
-import dev.tidewater.engine.migration.JournalReplay;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.run.Run;
-import dev.tidewater.engine.worker.committing.Committer;
-import dev.tidewater.engine.worker.processing.HeldRange;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.migration.JournalReplay;
+import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeTask;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +33,12 @@ final class WaysBack {
     private final Ports ports;
     private final Committer committer;
     private final JournalReplay replay;
-    private final Map<Epoch, HeldRange> ranges;
+    private final Map<Epoch, RangeTask> ranges;
     private final Runnable endTerm;
     private final Map<Epoch, Integer> notices = new HashMap<>();
     private boolean ending;
 
-    WaysBack(Facilities facilities, Committer committer, Map<Epoch, HeldRange> ranges, Runnable endTerm) {
+    WaysBack(TermContext facilities, Committer committer, Map<Epoch, RangeTask> ranges, Runnable endTerm) {
         this.ports = facilities.ports();
         this.committer = committer;
         this.replay = facilities.replay();
@@ -64,9 +64,9 @@ final class WaysBack {
     }
 
     /** It may be the leader that has a replica, or a late listing. A range that can fetch its runs needs no way back. */
-    private void ifAnyIsLostHereToo(List<Run> runs, Runnable action) {
+    private void ifAnyIsLostHereToo(List<SstFile> runs, Runnable action) {
         Tasks.Task<Boolean> task = () -> {
-            for (Run run : runs) {
+            for (SstFile run : runs) {
                 if (!ports.store().size(run.name()).equals(OptionalLong.of(run.size()))) {
                     return true;
                 }
@@ -81,18 +81,18 @@ final class WaysBack {
     }
 
     /** Going back gives up the lost run, so it must be sure to succeed. */
-    private void goBackIfKept(Epoch epoch, List<Run> lost) {
+    private void goBackIfKept(Epoch epoch, List<SstFile> lost) {
         findNeedy(epoch, lost)
                 .ifPresent(needy -> replay.ifKept(
                         needy.spansOfWayBack(),
                         () -> findNeedy(epoch, lost).ifPresent(lineage -> goBack(epoch, lineage))));
     }
 
-    private Optional<Lineage> findNeedy(Epoch epoch, List<Run> lost) {
+    private Optional<RangeManifest> findNeedy(Epoch epoch, List<SstFile> lost) {
         return lineageOf(epoch).filter(lineage -> committer.isJournaling() && lineage.needsWayBack(lost));
     }
 
-    private void goBack(Epoch epoch, Lineage lineage) {
+    private void goBack(Epoch epoch, RangeManifest lineage) {
         LOG.warn(
                 "{} needs a run that never reached the job's store. This term ends, and the range is rebuilt from the journal",
                 epoch);
@@ -114,9 +114,9 @@ final class WaysBack {
         }
     }
 
-    private Optional<Lineage> lineageOf(Epoch epoch) {
+    private Optional<RangeManifest> lineageOf(Epoch epoch) {
         return Optional.ofNullable(ranges.get(epoch))
-                .flatMap(HeldRange::whileOpen)
+                .flatMap(RangeTask::whileOpen)
                 .map(open -> open.state().lineage());
     }
 }

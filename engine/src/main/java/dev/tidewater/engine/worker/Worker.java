@@ -1,8 +1,6 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.checkpoint.RunName;
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
@@ -11,19 +9,21 @@ import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.CallSite;
-import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OwnJob;
+import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
-import dev.tidewater.engine.schema.AbandonedTimers;
-import dev.tidewater.engine.schema.Code;
-import dev.tidewater.engine.schema.JobSchema;
-import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.storage.checkpoint.SstName;
+import dev.tidewater.engine.storage.schema.AbandonedTimers;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RunningCall;
 import java.io.IOException;
@@ -52,7 +52,7 @@ public final class Worker {
     private final WorkerInfo info;
     private final List<Address> controllers;
     private final Runnable onDismissed;
-    private final Exchange exchange;
+    private final RpcEndpoint exchange;
     private final Client client;
     private volatile @Nullable WorkerTerm current;
     private boolean everAdmitted;
@@ -62,7 +62,7 @@ public final class Worker {
     private CallTrace trace = new CallTrace(ByteBuffer.allocate(CallTrace.BYTES));
     private Set<String> untried = Set.of();
     private BooleanSupplier warm = () -> true;
-    private @Nullable Farewell farewell;
+    private @Nullable GracefulShutdown farewell;
 
     private Worker(
             Ports ports,
@@ -82,7 +82,7 @@ public final class Worker {
         this.info = info;
         this.controllers = List.copyOf(controllers);
         this.onDismissed = onDismissed;
-        this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
+        this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
     }
 
@@ -176,11 +176,11 @@ public final class Worker {
     }
 
     /** Asks the job to take this worker's ranges, and says when its process may exit. Call it once. */
-    public void stop(Duration patience, Consumer<Farewell.Outcome> then) {
+    public void stop(Duration patience, Consumer<GracefulShutdown.Outcome> then) {
         if (current == null) {
-            then.accept(Farewell.Outcome.DRAINED);
+            then.accept(GracefulShutdown.Outcome.DRAINED);
         } else {
-            farewell = new Farewell(ports.loop(), settings, current, patience, then);
+            farewell = new GracefulShutdown(ports.loop(), settings, current, patience, then);
             farewell.watch();
         }
     }
@@ -199,15 +199,15 @@ public final class Worker {
         return Optional.ofNullable(current).map(WorkerTerm::glimpse);
     }
 
-    private Stance stance() {
+    private Readiness stance() {
         if (farewell != null) {
-            return Stance.STOPPING;
+            return Readiness.STOPPING;
         }
-        return warm.getAsBoolean() ? Stance.WARM : Stance.WARMING;
+        return warm.getAsBoolean() ? Readiness.WARM : Readiness.WARMING;
     }
 
     private void beginLife() {
-        exchange.handleWith(new Exchange.Handler() {});
+        exchange.handleWith(new RpcEndpoint.Handler() {});
         new Backoff(ports.loop())
                 .<List<String>>persist(
                         then -> ports.tasks().submit(Tasks.Kind.UPKEEP, this::listRuns, then), this::apply);
@@ -215,14 +215,14 @@ public final class Worker {
 
     private List<String> listRuns() throws IOException {
         return ports.disk().list().stream()
-                .filter(name -> RunName.parse(name).isPresent())
+                .filter(name -> SstName.parse(name).isPresent())
                 .toList();
     }
 
     private void onTermEnded(Term term, WorkerTerm.Ending ending) {
         current = null;
         if (farewell != null) {
-            exchange.handleWith(new Exchange.Handler() {});
+            exchange.handleWith(new RpcEndpoint.Handler() {});
             farewell.onTermEnded(ending);
             return;
         }
@@ -233,7 +233,7 @@ public final class Worker {
             }
             case DISMISSED -> {
                 LOG.info("Term {} is dismissed: all its state has landed elsewhere", term);
-                exchange.handleWith(new Exchange.Handler() {});
+                exchange.handleWith(new RpcEndpoint.Handler() {});
                 onDismissed.run();
             }
         }
@@ -253,7 +253,7 @@ public final class Worker {
                 exchange.job(),
                 settings.failureTimeout().toMillis(),
                 everAdmitted);
-        Applicant.Outcome outcome = new Applicant.Outcome() {
+        JoinRequester.Outcome outcome = new JoinRequester.Outcome() {
             @Override
             public void onAdmitted(Message.Assignment assignment, StoreGuard guard) {
                 Term term = assignment.admission().term();
@@ -292,7 +292,7 @@ public final class Worker {
                 }
             }
         };
-        new Applicant(
+        new JoinRequester(
                         life,
                         settings,
                         exchange,
@@ -300,7 +300,7 @@ public final class Worker {
                         join,
                         trace.lastCall(code.build())
                                 .map(call -> new Message.Died(trace.nonce(), call, Optional.empty())),
-                        new Trial(ports, settings, topics, job, untried),
+                        new StateCompatibilityProbe(ports, settings, topics, job, untried),
                         outcome)
                 .apply();
     }

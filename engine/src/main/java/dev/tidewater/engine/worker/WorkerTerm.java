@@ -1,33 +1,29 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.input.Inputs;
-import dev.tidewater.engine.input.PartitionCheck;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.migration.Departures;
-import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Grant;
-import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.ScrubStatus;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
-import dev.tidewater.engine.schema.Code;
-import dev.tidewater.engine.schema.Trust;
-import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.time.ClockPoll;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.CallTrace;
@@ -35,13 +31,17 @@ import dev.tidewater.engine.worker.call.RequestLease;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
-import dev.tidewater.engine.worker.committing.Cadence;
-import dev.tidewater.engine.worker.committing.CommitDraft;
-import dev.tidewater.engine.worker.committing.Committer;
-import dev.tidewater.engine.worker.processing.HeldRange;
-import dev.tidewater.engine.worker.processing.Skips;
-import dev.tidewater.engine.worker.processing.Workshop;
-import dev.tidewater.engine.worker.vitals.Pulse;
+import dev.tidewater.engine.worker.commit.CommitDraft;
+import dev.tidewater.engine.worker.commit.CommitScheduler;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.input.InputFetcher;
+import dev.tidewater.engine.worker.input.PartitionCheck;
+import dev.tidewater.engine.worker.metrics.LatencyLog;
+import dev.tidewater.engine.worker.migration.MigrationSource;
+import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.task.Skips;
+import dev.tidewater.engine.worker.task.TaskContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,7 +57,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** One term: the epochs that it holds, and the turns that they take on the loop. */
-final class WorkerTerm implements Exchange.Handler {
+final class WorkerTerm implements RpcEndpoint.Handler {
     enum Ending {
         FENCED,
         DISMISSED
@@ -70,32 +70,32 @@ final class WorkerTerm implements Exchange.Handler {
 
     private final Lifetime lifetime;
     private final Ports ports;
-    private final Facilities facilities;
+    private final TermContext facilities;
 
     private final Runnable onGranted;
     private final Consumer<Ending> onEnded;
-    private final TreeMap<Epoch, HeldRange> ranges = new TreeMap<>();
-    private final Workshop workshop;
-    private final Snapshots snapshots;
+    private final TreeMap<Epoch, RangeTask> ranges = new TreeMap<>();
+    private final TaskContext workshop;
+    private final FlushScheduler snapshots;
     private final WorkingSetSaver workingSets;
-    private final Departures departures;
-    private final Reads reads;
-    private final Greetings greetings;
-    private final Marks marks;
-    private final Cuts cuts;
+    private final MigrationSource departures;
+    private final QueryHandler reads;
+    private final ConnectionWarmupHandler greetings;
+    private final WatermarkEmitter marks;
+    private final SavepointHandler cuts;
     private final PartCopies partCopies;
     private final StoreGuard guard;
     private final CallTrace trace;
-    private final Repairs repairs;
+    private final StoreRepairer repairs;
     private final WaysBack waysBack;
     private final Scrubber scrubber;
     private final JournalWaiver waiver;
     private final ControllerLink link;
-    private final Reports reports;
+    private final HeartbeatBuilder reports;
     private final ClockPoll clockPoll;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
-    private final LinkedHashMap<Epoch, HeldRange.Handed> handovers = new LinkedHashMap<>();
+    private final LinkedHashMap<Epoch, RangeTask.Handed> handovers = new LinkedHashMap<>();
 
     private volatile Optional<Epoch> newestEpoch = Optional.empty();
     private boolean stepScheduled;
@@ -109,10 +109,10 @@ final class WorkerTerm implements Exchange.Handler {
             Job job,
             Code code,
             CallTrace trace,
-            Exchange exchange,
+            RpcEndpoint exchange,
             List<Address> controllers,
             Message.Assignment first,
-            Supplier<Stance> stance,
+            Supplier<Readiness> stance,
             Supplier<Optional<String>> diskFault,
             UnreachedInputs unreachedInputs,
             Runnable onGranted,
@@ -126,11 +126,11 @@ final class WorkerTerm implements Exchange.Handler {
 
         this.onGranted = onGranted;
         this.onEnded = onEnded;
-        Layout layout = first.layout();
-        this.facilities = Facilities.open(ports, settings, topics, layout, first.admission(), exchange);
+        JobTopology layout = first.layout();
+        this.facilities = TermContext.open(ports, settings, topics, layout, first.admission(), exchange);
         this.link = new ControllerLink(facilities, controllers, this::heartbeatReport);
         CommitDraft draft = new CommitDraft(job, layout);
-        Pulse pulse = new Pulse(facilities);
+        LatencyLog pulse = new LatencyLog(facilities);
         Committer committer =
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
         JobClock clock = new JobClock(
@@ -142,7 +142,7 @@ final class WorkerTerm implements Exchange.Handler {
         byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
         this.clockPoll = new ClockPoll(
                 ports.loop(), clock, then -> ports.log().compareClocks(topics.journal(), probe, then), this::wake);
-        Inputs inputs = new Inputs(
+        InputFetcher inputs = new InputFetcher(
                 ports,
                 settings,
                 topics,
@@ -156,7 +156,7 @@ final class WorkerTerm implements Exchange.Handler {
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         Stages stages = new Stages(
                 job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
-        this.workshop = new Workshop(
+        this.workshop = new TaskContext(
                 facilities,
                 stages,
                 new ServiceRequests(
@@ -177,23 +177,23 @@ final class WorkerTerm implements Exchange.Handler {
                 new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
-        this.snapshots = new Snapshots(facilities, ranges.values());
+        this.snapshots = new FlushScheduler(facilities, ranges.values());
         this.workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
-        this.departures = new Departures(
-                facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(HeldRange::frozenCopy));
-        this.greetings = new Greetings(facilities, layout);
-        this.cuts = new Cuts(workshop, ranges);
+        this.departures = new MigrationSource(
+                facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(RangeTask::frozenCopy));
+        this.greetings = new ConnectionWarmupHandler(facilities, layout);
+        this.cuts = new SavepointHandler(workshop, ranges);
         this.partCopies = new PartCopies(facilities);
         this.waiver = new JournalWaiver(committer, ranges.values());
-        this.repairs = new Repairs(facilities, leftovers, committer::restatement);
+        this.repairs = new StoreRepairer(facilities, leftovers, committer::restatement);
         this.waysBack = new WaysBack(facilities, committer, ranges, () -> end(Ending.FENCED));
         this.scrubber = new Scrubber(
                 facilities,
                 committer::restatement,
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
-        this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
-        this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(
+        this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts);
+        this.reads = new QueryHandler(workshop, ranges.values());
+        this.reports = new HeartbeatBuilder(
                 workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault, unreachedInputs);
     }
 
@@ -206,10 +206,10 @@ final class WorkerTerm implements Exchange.Handler {
             Job job,
             Code code,
             CallTrace trace,
-            Exchange exchange,
+            RpcEndpoint exchange,
             List<Address> controllers,
             Message.Assignment first,
-            Supplier<Stance> stance,
+            Supplier<Readiness> stance,
             Supplier<Optional<String>> diskFault,
             UnreachedInputs unreachedInputs,
             Runnable onGranted,
@@ -258,7 +258,7 @@ final class WorkerTerm implements Exchange.Handler {
             when instance.equals(instance()) -> {
                 handovers.put(
                         closing.epoch(),
-                        new HeldRange.Handed(
+                        new RangeTask.Handed(
                                 closing, workshop.services().fences().nanosOf(sinceFenceMillis)));
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -310,7 +310,7 @@ final class WorkerTerm implements Exchange.Handler {
             case Request.Cut cut -> cuts.serve(cut, reply);
             case Request.Resume resume -> reply.accept(cuts.resume(resume));
             case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));
-            case Request.OfController _ -> Exchange.Handler.super.onRequest(request, reply);
+            case Request.OfController _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
         }
     }
 
@@ -364,7 +364,7 @@ final class WorkerTerm implements Exchange.Handler {
             }
         }
         for (Grant grant : assignment.grants()) {
-            HeldRange range = ranges.computeIfAbsent(grant.epoch(), epoch -> new HeldRange(workshop, grant));
+            RangeTask range = ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant));
             range.update(grant);
             range.beginIfReady(handovers);
         }
@@ -389,7 +389,7 @@ final class WorkerTerm implements Exchange.Handler {
     private void step() {
         stepScheduled = false;
         long startNanos = ports.loop().nanos();
-        List<HeldRange> inTurn = new ArrayList<>(ranges.values());
+        List<RangeTask> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
         inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos, firstToRun)));
         snapshots.startIfPressed(workshop.committer().counted());
@@ -402,7 +402,7 @@ final class WorkerTerm implements Exchange.Handler {
                 sortedNanos + Math.clamp(WORK_PER_SORT * (sortedNanos - startNanos), STEP_NANOS, LONGEST_STEP_NANOS);
         boolean more = false;
         boolean knowsTheTime = !workshop.stages().clock().awaitsPoll();
-        for (HeldRange range : inTurn) {
+        for (RangeTask range : inTurn) {
             workshop.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
             if (knowsTheTime
                     && workshop.committer().hasRoom()
@@ -416,8 +416,8 @@ final class WorkerTerm implements Exchange.Handler {
         }
         cuts.takeDue();
         marks.sendIfDue();
-        Inputs inputs = workshop.inputs();
-        Cadence.Intake intake = new Cadence.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0);
+        InputFetcher inputs = workshop.inputs();
+        CommitScheduler.Intake intake = new CommitScheduler.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0);
         workshop.committer().sealIfDue(intake, marks::addToCommit);
         inputs.refill();
         facilities.memory().sweep();
@@ -428,7 +428,7 @@ final class WorkerTerm implements Exchange.Handler {
 
     private void tick() {
         long bytesToMove = 0;
-        for (HeldRange range : ranges.values()) {
+        for (RangeTask range : ranges.values()) {
             range.tick();
             bytesToMove += range.bytesToMove();
         }
@@ -445,7 +445,7 @@ final class WorkerTerm implements Exchange.Handler {
         Duration interval = facilities.settings().tickInterval();
         long dueNanos = ports.loop().nanos() + interval.toNanos();
         ports.loop().schedule(interval, () -> {
-            workshop.pulse().waited(Pulse.Stage.LOOP, ports.loop().nanos() - dueNanos);
+            workshop.pulse().waited(LatencyLog.Stage.LOOP, ports.loop().nanos() - dueNanos);
             tick();
         });
     }
@@ -456,7 +456,7 @@ final class WorkerTerm implements Exchange.Handler {
 
     private void end(Ending ending) {
         facilities.shelf().close();
-        ranges.values().forEach(HeldRange::drop);
+        ranges.values().forEach(RangeTask::drop);
         partCopies.close();
         lifetime.end();
         onEnded.accept(ending);

@@ -1,17 +1,17 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.lineage.Lineage;
-import dev.tidewater.engine.migration.RangeState;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.run.WorkingSetFile;
+import dev.tidewater.engine.storage.cell.PackedKey;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.WorkingSetFile;
 import dev.tidewater.engine.wire.ByteWriter;
-import dev.tidewater.engine.worker.committing.Committer;
-import dev.tidewater.engine.worker.processing.HeldRange;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.task.RangeTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,12 +43,12 @@ final class WorkingSetSaver {
     private final Loop loop;
     private final Settings settings;
     private final Committer committer;
-    private final Map<Epoch, HeldRange> ranges;
+    private final Map<Epoch, RangeTask> ranges;
     private final Map<Epoch, Last> last = new HashMap<>();
     private final Map<Epoch, Long> dueNanos = new HashMap<>();
     private boolean saving;
 
-    WorkingSetSaver(Loop loop, Settings settings, Committer committer, Map<Epoch, HeldRange> ranges) {
+    WorkingSetSaver(Loop loop, Settings settings, Committer committer, Map<Epoch, RangeTask> ranges) {
         this.loop = loop;
         this.settings = settings;
         this.committer = committer;
@@ -59,7 +59,7 @@ final class WorkingSetSaver {
     void tick(boolean isMoving) {
         last.keySet().retainAll(ranges.keySet());
         dueNanos.keySet().retainAll(ranges.keySet());
-        for (HeldRange range : ranges.values()) {
+        for (RangeTask range : ranges.values()) {
             range.whileOpen().ifPresent(open -> {
                 if (isDue(range.epoch(), open.state()) && !saving && !isMoving) {
                     saving = true;
@@ -80,15 +80,15 @@ final class WorkingSetSaver {
     }
 
     private boolean isStale(Epoch epoch, RangeState state) {
-        Lineage lineage = state.lineage();
-        List<Layer> files = lineage.layers(Family.WORKING_SET);
+        RangeManifest lineage = state.lineage();
+        List<SstView> files = lineage.layers(ColumnFamily.WORKING_SET);
         Last before = last.computeIfAbsent(epoch, _ -> new Last(loop.nanos(), 0, 0, 0));
         if (loop.nanos() - before.nanos() < settings.snapshotAge().toNanos()
                 || !state.hasLanded()
                 || lineage.hasInheritedSpans()) {
             return false;
         }
-        long entriesBytes = bytesOf(lineage.layers(Family.ENTRIES));
+        long entriesBytes = bytesOf(lineage.layers(ColumnFamily.ENTRIES));
         if (files.isEmpty() && entriesBytes < settings.snapshotJournalBytes() / 4) {
             return false;
         }
@@ -100,7 +100,7 @@ final class WorkingSetSaver {
                 || state.cache().loadedBytes() - before.loadedBytes() > before.fileBytes() / LOADED_SHARE_WHEN_STALE;
     }
 
-    private void copy(HeldRange range, RangeState state, int position, List<byte[]> sections, long bytes) {
+    private void copy(RangeTask range, RangeState state, int position, List<byte[]> sections, long bytes) {
         if (range.whileOpen().isEmpty()) {
             end(range, state);
         } else if (position < 0 || bytes > settings.cacheBytes() / 2) {
@@ -117,14 +117,14 @@ final class WorkingSetSaver {
         }
     }
 
-    private void save(HeldRange range, RangeState state, List<byte[]> sections, long bytes) {
-        long entriesBytes = bytesOf(state.lineage().layers(Family.ENTRIES));
+    private void save(RangeTask range, RangeState state, List<byte[]> sections, long bytes) {
+        long entriesBytes = bytesOf(state.lineage().layers(ColumnFamily.ENTRIES));
         last.put(range.epoch(), new Last(loop.nanos(), bytes, state.cache().loadedBytes(), entriesBytes));
         state.upkeep()
                 .saveWorkingSet(MIN_SAVING * bytes < entriesBytes ? sections : List.of(), () -> end(range, state));
     }
 
-    private void end(HeldRange range, RangeState state) {
+    private void end(RangeTask range, RangeState state) {
         dueNanos.remove(range.epoch());
         state.lineage().releaseWorkingSet();
         saving = false;
@@ -135,7 +135,7 @@ final class WorkingSetSaver {
         return MIN_BYTES_PER_KEY + hash % SPREAD_BYTES_PER_KEY;
     }
 
-    private static long bytesOf(List<Layer> layers) {
-        return layers.stream().mapToLong(Layer::bytes).sum();
+    private static long bytesOf(List<SstView> layers) {
+        return layers.stream().mapToLong(SstView::bytes).sum();
     }
 }

@@ -1,15 +1,15 @@
 package dev.tidewater.engine.fuzz;
 
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellReader;
-import dev.tidewater.engine.cell.CellWriter;
-import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.keyspace.Slice;
-import dev.tidewater.engine.memory.MemoryDisk;
-import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.OutputRecords;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.run.RunFiles;
+import dev.tidewater.engine.port.memory.MemoryDisk;
+import dev.tidewater.engine.port.memory.MemoryStore;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
@@ -57,8 +57,8 @@ class CommitContentsFuzzIT extends FuzzTarget {
 
     private static boolean foldsIntoARun(byte[] input) {
         try {
-            for (Family family : Family.ofState()) {
-                new RunFiles(new MemoryDisk(), new MemoryStore(), 64, 1 << 20)
+            for (ColumnFamily family : ColumnFamily.ofState()) {
+                new SstFiles(new MemoryDisk(), new MemoryStore(), 64, 1 << 20)
                         .fold("run", family, Slice.ALL, List.of(input));
             }
             return true;

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.fuzz;
 
-import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.protocol.Selection;
-import dev.tidewater.engine.savepoint.SavepointId;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.fuzz;
 
-import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.controller.log.ControlRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;

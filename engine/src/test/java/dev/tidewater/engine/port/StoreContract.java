@@ -3,7 +3,7 @@ package dev.tidewater.engine.port;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.port.memory.MemoryDisk;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 /** What every store must do: the real ones, the one in memory, and the simulator's. */
 public abstract class StoreContract {
     protected final Disk disk = new MemoryDisk();
-    protected Store store;
+    protected ObjectStore store;
 
     /** One more node's view of this test's store, which is empty at first. */
-    protected abstract Store connect() throws IOException;
+    protected abstract ObjectStore connect() throws IOException;
 
     @BeforeEach
     void open() throws IOException {
@@ -28,7 +28,7 @@ public abstract class StoreContract {
     @Test
     void anotherNodeReadsAnyPartOfAnUpload() throws IOException {
         byte[] bytes = upload("run-1.a", 300_000);
-        Store other = connect();
+        ObjectStore other = connect();
         assertThat(other.read("run-1.a", 0, bytes.length)).isEqualTo(bytes);
         assertThat(other.read("run-1.a", 1000, 7)).isEqualTo(Arrays.copyOfRange(bytes, 1000, 1007));
         assertThat(other.read("run-1.a", 299_999, 1)).containsExactly(bytes[299_999]);
@@ -105,7 +105,7 @@ public abstract class StoreContract {
     /** Markers rest on this. */
     @Test
     void lengthsAndListingsShowAtOnceWhatAnotherNodeHasDone() throws IOException {
-        Store other = connect();
+        ObjectStore other = connect();
         assertThat(other.size("a")).isEmpty();
         upload("a", 10);
         assertThat(other.size("a")).hasValue(10);

@@ -5,26 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellReader;
-import dev.tidewater.engine.cell.CellWriter;
-import dev.tidewater.engine.cell.Groups;
-import dev.tidewater.engine.cell.PageQuery;
-import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
-import dev.tidewater.engine.memory.MemoryDisk;
-import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.OutputRecords;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.run.Run;
-import dev.tidewater.engine.run.RunFiles;
+import dev.tidewater.engine.port.memory.MemoryDisk;
+import dev.tidewater.engine.port.memory.MemoryStore;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
-import dev.tidewater.engine.time.Mark;
+import dev.tidewater.engine.time.RangeWatermark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -44,8 +44,8 @@ class GoldenLayoutsTest {
     @Test
     void aKeyKeepsItsHashAndItsTimersTheirPlace() {
         assertThat(Keys.hash(ANN)).isEqualTo(302_719_570);
-        assertThat(Grains.of(Keys.hash(ANN))).isEqualTo(18);
-        assertThat(Grains.keyOf(5)).isEqualTo(hex("ff001e"));
+        assertThat(KeyGroups.of(Keys.hash(ANN))).isEqualTo(18);
+        assertThat(KeyGroups.keyOf(5)).isEqualTo(hex("ff001e"));
     }
 
     @Test
@@ -57,7 +57,7 @@ class GoldenLayoutsTest {
     @Test
     void envelopesKeepTheirLayout() {
         assertThat(Envelope.ofEvent(NEW_YEAR, bytes("hi"))).isEqualTo(hex("01 000001a2ce8bd400 6869"));
-        assertThat(Envelope.ofMarks(List.of(new Mark(new Range(3, new Slice(16, 4096)), NEW_YEAR))))
+        assertThat(Envelope.ofMarks(List.of(new RangeWatermark(new Range(3, new Slice(16, 4096)), NEW_YEAR))))
                 .isEqualTo(hex("02 00000003 00000010 00001000 000001a2ce8bd400"));
     }
 
@@ -93,9 +93,9 @@ class GoldenLayoutsTest {
     /** It has many segments, compressed blocks, keys that span blocks, and a deletion as each key's entry 13. */
     @Test
     void anOldRunCanBeScannedAndSearched() throws IOException {
-        Run run = new Run("golden.run", 19_333, 264, Slice.ALL, Family.ENTRIES);
-        Layer layer = new Layer(run, Slice.ALL);
-        RunFiles files = new RunFiles(new MemoryDisk(), storeWith(run), 4096, 1 << 20);
+        SstFile run = new SstFile("golden.run", 19_333, 264, Slice.ALL, ColumnFamily.ENTRIES);
+        SstView layer = new SstView(run, Slice.ALL);
+        SstFiles files = new SstFiles(new MemoryDisk(), storeWith(run), 4096, 1 << 20);
         List<String> scanned = new ArrayList<>();
         List<String> found = new ArrayList<>();
 
@@ -131,7 +131,7 @@ class GoldenLayoutsTest {
         assertThat(KeyedTimer.named(hex(golden)).timer()).isEqualTo(timer);
     }
 
-    private static MemoryStore storeWith(Run run) throws IOException {
+    private static MemoryStore storeWith(SstFile run) throws IOException {
         MemoryDisk disk = new MemoryDisk();
         try (InputStream in = GoldenLayoutsTest.class.getResourceAsStream("/formats/" + run.name())) {
             disk.write(run.name(), 0, in.readAllBytes(), (int) run.size());

@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.controller.log.ControlRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.wire.Numbering.Entry;
 import java.io.IOException;
 import java.io.InputStream;

@@ -6,10 +6,10 @@ import dev.tidewater.adapters.kafka.TopicOffsets;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.TopicId;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.host.Services;
@@ -189,7 +189,8 @@ final class ImportCommand implements Runnable {
         }
     }
 
-    private Savepoint write(Import.Plan plan, Import.Source source, StartPositions positions, LoadedJob job, Store to)
+    private Savepoint write(
+            Import.Plan plan, Import.Source source, StartPositions positions, LoadedJob job, ObjectStore to)
             throws IOException {
         Path directory = Files.createTempDirectory(scratch, "tidewater-import-");
         Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteScratch(directory)));

@@ -1,6 +1,6 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.JobChoice;

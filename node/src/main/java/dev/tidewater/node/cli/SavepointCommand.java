@@ -3,7 +3,7 @@ package dev.tidewater.node.cli;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.KeyOrder;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.host.Services;
 import dev.tidewater.node.problem.ProblemException;

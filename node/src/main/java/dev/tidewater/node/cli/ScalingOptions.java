@@ -1,8 +1,8 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.engine.scaling.LoadPolicy;
-import dev.tidewater.engine.scaling.Scaling;
-import dev.tidewater.engine.scaling.Schedule;
+import dev.tidewater.engine.controller.autoscale.LoadPolicy;
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.autoscale.Schedule;
 import dev.tidewater.node.problem.ProblemException;
 import java.time.DateTimeException;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus.Phase;
-import dev.tidewater.engine.protocol.Stance;
-import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.StageProgress;
 import dev.tidewater.node.document.Status;
@@ -72,7 +72,7 @@ final class StatusReport {
             List<Status.Range> ranges = worker.ranges();
             table.add(
                     worker.id(),
-                    worker.role() + (worker.is(Stance.WARM) ? "" : ", " + worker.stance()),
+                    worker.role() + (worker.is(Readiness.WARM) ? "" : ", " + worker.stance()),
                     worker.pid(),
                     worker.term(),
                     ranges.size(),

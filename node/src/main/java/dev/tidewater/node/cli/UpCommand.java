@@ -3,7 +3,7 @@ package dev.tidewater.node.cli;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;
 import dev.tidewater.node.local.Blueprint;

@@ -2,7 +2,7 @@ package dev.tidewater.node.document;
 
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
-import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Readiness;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -16,17 +16,17 @@ import java.util.Optional;
 public record Capacity(
         String policy, int wantedWorkers, int wantedMachines, int joinedWorkers, int warmWorkers, Optional<Next> next) {
     public static Capacity of(JobStatus status) {
-        List<Stance> stances = status.workers().stream()
+        List<Readiness> stances = status.workers().stream()
                 .filter(worker -> worker.role() == Role.ACTIVE || worker.role() == Role.SPARE)
                 .map(JobStatus.Worker::stance)
-                .filter(stance -> stance != Stance.STOPPING)
+                .filter(stance -> stance != Readiness.STOPPING)
                 .toList();
         return new Capacity(
                 status.capacity().policy(),
                 status.wantedWorkers(),
                 status.capacity().wantedMachines(),
                 stances.size(),
-                (int) stances.stream().filter(Stance.WARM::equals).count(),
+                (int) stances.stream().filter(Readiness.WARM::equals).count(),
                 status.capacity()
                         .next()
                         .map(next ->

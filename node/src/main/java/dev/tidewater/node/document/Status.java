@@ -3,7 +3,7 @@ package dev.tidewater.node.document;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.util.Comparator;
 import java.util.List;
@@ -131,7 +131,7 @@ public record Status(
                             .toList());
         }
 
-        public boolean is(Stance wanted) {
+        public boolean is(Readiness wanted) {
             return stance.equals(lowerCase(wanted));
         }
 

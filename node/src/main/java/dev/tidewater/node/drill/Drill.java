@@ -9,18 +9,18 @@ import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.Controller;
-import dev.tidewater.engine.memory.MemoryLog;
+import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.memory.MemoryLog;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.setup.PrivateFiles;
 import java.io.IOException;
@@ -214,7 +214,7 @@ public final class Drill {
                 + Stream.of(cause.getStackTrace()).limit(8).toList();
     }
 
-    private void start(Store store) throws IOException {
+    private void start(ObjectStore store) throws IOException {
         for (int i = 0; i <= WORKERS; i++) {
             InetAddress loopback = InetAddress.getLoopbackAddress();
             TcpNetwork network =

@@ -1,12 +1,12 @@
 package dev.tidewater.node.drill;
 
 import dev.tidewater.adapters.runtime.LowPriority;
+import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.controller.placement.Placement;
+import dev.tidewater.engine.controller.placement.Planner;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.placement.Holding;
-import dev.tidewater.engine.placement.Placement;
-import dev.tidewater.engine.placement.Planner;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

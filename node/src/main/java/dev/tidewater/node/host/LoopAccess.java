@@ -1,7 +1,6 @@
 package dev.tidewater.node.host;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -12,6 +11,7 @@ import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.JobAccess;
 import dev.tidewater.node.state.EngineAccess;

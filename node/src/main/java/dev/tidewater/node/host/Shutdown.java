@@ -1,6 +1,6 @@
 package dev.tidewater.node.host;
 
-import dev.tidewater.engine.worker.Farewell;
+import dev.tidewater.engine.worker.GracefulShutdown;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -56,10 +56,10 @@ final class Shutdown {
                 "Asked to stop; handing over this worker's ranges first, for {} s at most",
                 target.patience().toSeconds());
         long startNanos = System.nanoTime();
-        CompletableFuture<Farewell.Outcome> end = new CompletableFuture<>();
+        CompletableFuture<GracefulShutdown.Outcome> end = new CompletableFuture<>();
         target.loop().execute(() -> target.worker().stop(target.patience(), end::complete));
-        Farewell.Outcome outcome = end.completeOnTimeout(
-                        Farewell.Outcome.OUT_OF_TIME,
+        GracefulShutdown.Outcome outcome = end.completeOnTimeout(
+                        GracefulShutdown.Outcome.OUT_OF_TIME,
                         target.patience().plus(FOR_A_STUCK_LOOP).toMillis(),
                         TimeUnit.MILLISECONDS)
                 .join();
@@ -69,7 +69,7 @@ final class Shutdown {
             case NO_CONTROLLER -> warn("no controller answers");
             case OUT_OF_TIME -> warn("--drain-timeout has passed");
         }
-        return outcome == Farewell.Outcome.DRAINED;
+        return outcome == GracefulShutdown.Outcome.DRAINED;
     }
 
     private static void warn(String why) {

@@ -1,9 +1,9 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.engine.schema.Compatibility;
-import dev.tidewater.engine.schema.JobSchema;
-import dev.tidewater.engine.schema.JobSchema.StageSchema;
-import dev.tidewater.engine.schema.JobSchema.StateSchema;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
+import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.ArrayList;
 import java.util.Collection;

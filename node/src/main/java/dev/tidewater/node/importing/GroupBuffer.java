@@ -1,9 +1,9 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellWriter;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.savepoint.RunSorter;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.savepoint.SstSorter;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -12,14 +12,14 @@ import java.util.Arrays;
 final class GroupBuffer {
     private static final int MAX_GROUP_BYTES = 64 << 10;
 
-    private final RunSorter sorter;
-    private final Family family;
+    private final SstSorter sorter;
+    private final ColumnFamily family;
     private final CellWriter cells = new CellWriter();
     private int bucket;
     private byte[] key = Cell.NONE;
     private byte[] lastName = Cell.NONE;
 
-    GroupBuffer(RunSorter sorter, Family family) {
+    GroupBuffer(SstSorter sorter, ColumnFamily family) {
         this.sorter = sorter;
         this.family = family;
     }

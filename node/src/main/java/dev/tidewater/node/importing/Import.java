@@ -2,22 +2,22 @@ package dev.tidewater.node.importing;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.RunName;
-import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Disk;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.savepoint.RunSorter;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
-import dev.tidewater.engine.schema.Code;
-import dev.tidewater.engine.schema.JobSchema;
-import dev.tidewater.engine.schema.UndeclaredStates;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.SstName;
+import dev.tidewater.engine.storage.checkpoint.StateNote;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SstSorter;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.UndeclaredStates;
+import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -88,7 +88,7 @@ public final class Import {
     /** Makes this attempt's runs differ in name from those of any other. */
     private final Term attempt = new Term(new SecureRandom().nextLong(1L << 50));
 
-    private Import(Plan plan, Disk scratch, Store store) {
+    private Import(Plan plan, Disk scratch, ObjectStore store) {
         this.plan = plan;
         int all = 0;
         for (int number = 0; number < plan.partitions().size(); number++) {
@@ -101,10 +101,10 @@ public final class Import {
         int count = Math.min(plan.threads(), Math.ceilDiv(all, plan.shards()));
         int bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, plan.bufferBytes() / count);
         AtomicLong lastRun = new AtomicLong();
-        Supplier<String> names = () -> new RunName(plan.id().instance(), attempt, lastRun.incrementAndGet()).toString();
+        Supplier<String> names = () -> new SstName(plan.id().instance(), attempt, lastRun.incrementAndGet()).toString();
         for (int lane = 0; lane < count; lane++) {
             writers.add(new PartitionWriter(
-                    new RunSorter(scratch, store, Settings.DEFAULTS.blockBytes(), bufferBytes, names)));
+                    new SstSorter(scratch, store, Settings.DEFAULTS.blockBytes(), bufferBytes, names)));
         }
         this.lanes = new Lanes("import", count, QUEUE_LENGTH);
     }
@@ -114,7 +114,7 @@ public final class Import {
      *
      * @param scratch is left for the caller to empty
      */
-    public static Savepoint writeShard(Plan plan, Source source, StartPositions start, Disk scratch, Store store)
+    public static Savepoint writeShard(Plan plan, Source source, StartPositions start, Disk scratch, ObjectStore store)
             throws IOException {
         ImportedShards shards = new ImportedShards(store, plan.id());
         shards.requireUnwritten(plan.shard(), plan.shards());
@@ -250,16 +250,16 @@ public final class Import {
                         .toList());
     }
 
-    private static List<Checkpoint> filled(List<Checkpoint> parts, List<Layer> layers) {
+    private static List<Checkpoint> filled(List<Checkpoint> parts, List<SstView> layers) {
         return parts.stream()
                 .map(part -> part.withLineage(within(part.range().slice(), layers), List.of()))
                 .toList();
     }
 
-    private static List<Layer> within(Slice slice, List<Layer> layers) {
+    private static List<SstView> within(Slice slice, List<SstView> layers) {
         return layers.stream()
                 .filter(layer -> layer.slice().overlaps(slice))
-                .map(layer -> new Layer(layer.run(), layer.slice().intersect(slice)))
+                .map(layer -> new SstView(layer.run(), layer.slice().intersect(slice)))
                 .toList();
     }
 }

@@ -1,11 +1,11 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.port.Store;
-import dev.tidewater.engine.savepoint.Catalog;
-import dev.tidewater.engine.savepoint.OneFile;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.OneFile;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,11 +24,11 @@ public final class ImportedShards {
     private static final String GIVEN = "given-";
     private static final int GIVEN_BYTES = 3 * Long.BYTES;
 
-    private final Store store;
+    private final ObjectStore store;
     private final Catalog catalog;
     private final SavepointId id;
 
-    public ImportedShards(Store store, SavepointId id) {
+    public ImportedShards(ObjectStore store, SavepointId id) {
         this.store = store;
         this.catalog = new Catalog(store);
         this.id = id;

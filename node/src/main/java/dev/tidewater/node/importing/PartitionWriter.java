@@ -4,18 +4,18 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellReader;
-import dev.tidewater.engine.cell.Groups;
-import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.savepoint.RunSorter;
-import dev.tidewater.engine.state.ListLayout;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.savepoint.SstSorter;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.worker.cache.ListLayout;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -32,16 +32,16 @@ public final class PartitionWriter {
     /** A new owner reads a run from afar until it has copied all that it needs of it, so very large ones are cut. */
     private static final long RUN_BYTES = 256L << 20;
 
-    private final RunSorter sorter;
+    private final SstSorter sorter;
     private final GroupBuffer values;
     private final GroupBuffer entries;
     private final GroupBuffer staged;
 
-    PartitionWriter(RunSorter sorter) {
+    PartitionWriter(SstSorter sorter) {
         this.sorter = sorter;
-        this.values = new GroupBuffer(sorter, Family.VALUES);
-        this.entries = new GroupBuffer(sorter, Family.ENTRIES);
-        this.staged = new GroupBuffer(sorter, Family.ENTRIES);
+        this.values = new GroupBuffer(sorter, ColumnFamily.VALUES);
+        this.entries = new GroupBuffer(sorter, ColumnFamily.ENTRIES);
+        this.staged = new GroupBuffer(sorter, ColumnFamily.ENTRIES);
     }
 
     /** A later cell of the same name and origin replaces it. One of another origin is refused in the end. */
@@ -62,7 +62,7 @@ public final class PartitionWriter {
     }
 
     /** Returns the partition's layers, which are in the store. */
-    List<Layer> finish(StageLayout stage, int partition, Import.Source source) throws IOException {
+    List<SstView> finish(StageLayout stage, int partition, Import.Source source) throws IOException {
         staged.flush();
         Unstaging unstaging = new Unstaging(stage, partition, source);
         sorter.drain(stagingOf(partition), unstaging::visit);
@@ -175,7 +175,7 @@ public final class PartitionWriter {
         }
 
         private void putTimer(byte[] name, byte[] value) {
-            entries.add(partition, Grains.keyOf(Grains.of(Keys.hash(key))), name, value);
+            entries.add(partition, KeyGroups.keyOf(KeyGroups.of(Keys.hash(key))), name, value);
         }
 
         private static long expiryOf(Cell cell) {

@@ -1,11 +1,11 @@
 package dev.tidewater.node.importing;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
-import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.tidewater.node.local;
 
 import dev.tidewater.engine.protocol.JobStatus.Role;
-import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.node.document.Status;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +28,7 @@ record Census(int usable, int leaving, List<Member> joining, int dead) {
             boolean alive = !ours || unlisted.containsKey(worker.pid());
             if (!alive) {
                 dead++;
-            } else if (!worker.is(Role.FAILED) && !worker.is(Stance.STOPPING)) {
+            } else if (!worker.is(Role.FAILED) && !worker.is(Readiness.STOPPING)) {
                 if (worker.is(Role.LEAVING)) {
                     leaving++;
                 } else {

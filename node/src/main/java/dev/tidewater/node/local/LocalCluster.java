@@ -1,9 +1,9 @@
 package dev.tidewater.node.local;
 
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.protocol.Topics;
-import dev.tidewater.engine.schema.Compatibility;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;

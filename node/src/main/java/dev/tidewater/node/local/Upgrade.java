@@ -1,7 +1,7 @@
 package dev.tidewater.node.local;
 
 import dev.tidewater.engine.protocol.JobStatus;
-import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.Status;
@@ -184,7 +184,7 @@ final class Upgrade {
         Poll.until(
                 WARM_UP_PATIENCE,
                 () -> status().workersAndSpares().stream()
-                        .anyMatch(listed -> listed.pid() == worker.pid() && listed.is(Stance.WARM)));
+                        .anyMatch(listed -> listed.pid() == worker.pid() && listed.is(Readiness.WARM)));
         return worker;
     }
 

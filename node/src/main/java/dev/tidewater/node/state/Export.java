@@ -7,20 +7,20 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Stamped;
 import dev.tidewater.api.StoredExpiry;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellReader;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.FutureRecord;
-import dev.tidewater.engine.checkpoint.Lead;
-import dev.tidewater.engine.checkpoint.ReadEnd;
-import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.TopicId;
-import dev.tidewater.engine.savepoint.SavedCells;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.schema.Compatibility;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.storage.checkpoint.StateNote;
+import dev.tidewater.engine.storage.savepoint.SavedCells;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -59,7 +59,7 @@ final class Export {
     }
 
     /** @param job has the codecs; without it, or if it could not read the savepoint, keys and values are only bytes */
-    static void write(Savepoint savepoint, Store store, Optional<Job> job, OutputStream to) throws IOException {
+    static void write(Savepoint savepoint, ObjectStore store, Optional<Job> job, OutputStream to) throws IOException {
         try (JsonGenerator out = JsonValues.FACTORY.createGenerator(to)) {
             // A line that an error cut short must not be made to look whole.
             out.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)
@@ -131,13 +131,13 @@ final class Export {
         out.writeStringField("stage", place.input().stage());
         out.writeStringField("topic", place.input().topic());
         out.writeNumberField("partition", place.partition());
-        writePosition(new Lead(part.range().slice(), part.offset(), part.watermark()));
+        writePosition(new SlicePosition(part.range().slice(), part.offset(), part.watermark()));
         Optional<TopicId> topicId = place.input().topicId();
         if (topicId.isPresent()) {
             out.writeStringField("topic_id", topicId.get().toString());
         }
         out.writeArrayFieldStart("ahead");
-        for (Lead lead : part.leads()) {
+        for (SlicePosition lead : part.leads()) {
             out.writeStartObject();
             writePosition(lead);
             out.writeEndObject();
@@ -145,7 +145,7 @@ final class Export {
         out.writeEndArray();
         if (!part.readEnds().isEmpty()) {
             out.writeArrayFieldStart("read_to");
-            for (ReadEnd read : part.readEnds()) {
+            for (LeaderEpochEnd read : part.readEnds()) {
                 out.writeStartObject();
                 out.writeNumberField("offset", read.offset());
                 out.writeNumberField("leader_epoch", read.leaderEpoch());
@@ -180,7 +180,7 @@ final class Export {
         end();
     }
 
-    private void writePosition(Lead position) throws IOException {
+    private void writePosition(SlicePosition position) throws IOException {
         out.writeStringField("slice", position.slice().toString());
         out.writeNumberField("offset", position.offset());
         if (position.watermark() != WatermarkRule.NONE) {

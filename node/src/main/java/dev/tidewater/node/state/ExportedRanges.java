@@ -1,16 +1,16 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.FutureRecord;
-import dev.tidewater.engine.checkpoint.Lead;
-import dev.tidewater.engine.checkpoint.ReadEnd;
-import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
-import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.storage.checkpoint.StateNote;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.node.importing.StageLayout;
 import dev.tidewater.node.importing.StartPositions;
@@ -50,8 +50,8 @@ final class ExportedRanges implements StartPositions {
         if (!inputs.computeIfAbsent(input.stage(), _ -> input).equals(input)) {
             throw new IllegalArgumentException("another range of stage " + input.stage() + " is of another topic");
         }
-        Lead whole = leadOf(line);
-        List<Lead> leads =
+        SlicePosition whole = leadOf(line);
+        List<SlicePosition> leads =
                 ahead.stream().map(ExportLine::of).map(ExportedRanges::leadOf).toList();
         if (leads.stream().anyMatch(lead -> !whole.slice().covers(lead.slice()) || lead.offset() <= whole.offset())) {
             throw new IllegalArgumentException("what is ahead must lie within its range, and have a higher offset");
@@ -93,14 +93,14 @@ final class ExportedRanges implements StartPositions {
         return own;
     }
 
-    private static Stream<ReadEnd> readEndsOf(ExportLine line) {
+    private static Stream<LeaderEpochEnd> readEndsOf(ExportLine line) {
         List<?> ends = line.fields().get("read_to") instanceof List<?> listed ? listed : List.of();
         return ends.stream().map(ExportLine::of).map(end -> {
             long epoch = end.number("leader_epoch");
             if (epoch < 0 || epoch > Integer.MAX_VALUE) {
                 throw new IllegalArgumentException(epoch + " is not a leader epoch");
             }
-            return new ReadEnd(
+            return new LeaderEpochEnd(
                     end.number("offset"),
                     (int) epoch,
                     end.optionalNumber("last_batch").orElse(0));
@@ -122,13 +122,13 @@ final class ExportedRanges implements StartPositions {
                 .toList();
     }
 
-    private static Lead leadOf(ExportLine line) {
+    private static SlicePosition leadOf(ExportLine line) {
         String slice = line.text("slice");
         if (!slice.matches("\\p{XDigit}{8}-\\p{XDigit}{8}") || line.number("offset") < 0) {
             throw new IllegalArgumentException(
                     "a range needs a slice such as 00000000-40000000, and an offset of 0 or more");
         }
-        return new Lead(
+        return new SlicePosition(
                 new Slice(HexFormat.fromHexDigits(slice, 0, 8), HexFormat.fromHexDigits(slice, 9, 17)),
                 line.number("offset"),
                 line.optionalNumber("watermark").orElse(WatermarkRule.NONE));

@@ -9,7 +9,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.JobFailure;
-import dev.tidewater.engine.schema.ReadersBytes;
+import dev.tidewater.engine.storage.schema.ReadersBytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

@@ -5,13 +5,13 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.Request.AbandonSave;
 import dev.tidewater.engine.protocol.Request.DescribeSaves;
 import dev.tidewater.engine.protocol.Response.Saves;
 import dev.tidewater.engine.protocol.SaveStatus;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
@@ -39,7 +39,7 @@ public final class SavepointRoutes {
     private final EngineAccess engine;
     private final StoredSavepoints stored;
 
-    public SavepointRoutes(Job job, EngineAccess engine, Store store) {
+    public SavepointRoutes(Job job, EngineAccess engine, ObjectStore store) {
         this.job = job;
         this.engine = engine;
         this.stored = new StoredSavepoints(store);

@@ -9,13 +9,13 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StoredState;
-import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request.Read;
 import dev.tidewater.engine.protocol.Selection;
-import dev.tidewater.engine.schema.ReadersBytes;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.schema.ReadersBytes;
 import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
@@ -66,7 +66,7 @@ public final class StateRoutes {
             throw new IllegalArgumentException(
                     "this job has no view; read a state by its name, with 'get --state NAME' or /v1/state");
         }
-        Stage<?, ?> stage = job.stages().get(Layout.stageNamed(job, "").orElseThrow());
+        Stage<?, ?> stage = job.stages().get(JobTopology.stageNamed(job, "").orElseThrow());
         if (isTyped) {
             return KeyText.toKeyOfView(stage, given);
         }

@@ -4,12 +4,12 @@ import dev.tidewater.adapters.kafka.KeyOrder;
 import dev.tidewater.adapters.kafka.UnreadCopy;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.TopicId;
-import dev.tidewater.engine.savepoint.Catalog;
-import dev.tidewater.engine.savepoint.SavedPositions;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.SavedPositions;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.importing.ImportedShards;
 import dev.tidewater.node.problem.ProblemException;
@@ -29,10 +29,10 @@ public final class StoredSavepoints {
         void writeTo(OutputStream out) throws IOException;
     }
 
-    private final Store store;
+    private final ObjectStore store;
     private final Catalog catalog;
 
-    public StoredSavepoints(Store store) {
+    public StoredSavepoints(ObjectStore store) {
         this.store = store;
         this.catalog = new Catalog(store);
     }

@@ -8,8 +8,8 @@ import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Stance;
-import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.nio.charset.StandardCharsets;
@@ -52,7 +52,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
             }
             WorkerInfo info = new WorkerInfo("w" + (worker + 1), new Address("host:1"), "", 1, "");
             all.add(new JobStatus.Worker(
-                    info, new Term(worker), JobStatus.Role.ACTIVE, Stance.WARM, ranges, counters()));
+                    info, new Term(worker), JobStatus.Role.ACTIVE, Readiness.WARM, ranges, counters()));
             long rate = ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum();
             paces.add(new Observation.Pace(new Term(worker), rate, 0, random.nextLong(30, 90)));
         }
@@ -73,7 +73,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
     }
 
     private Counters counters() {
-        Tally tally = new Tally();
+        TermCounters tally = new TermCounters();
         trouble.ifPresent(_ -> tally.countLate("in"));
         return tally.toCounters(0);
     }

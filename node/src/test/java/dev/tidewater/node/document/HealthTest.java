@@ -11,7 +11,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +49,7 @@ class HealthTest {
                 new WorkerInfo("w1", address, "", 1, ""),
                 new Term(1),
                 JobStatus.Role.ACTIVE,
-                Stance.WARM,
+                Readiness.WARM,
                 List.of(range),
                 Counters.ZERO);
         return Health.of(new JobStatus(

@@ -9,7 +9,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.node.document.StageProgress.Laggard;
 import java.util.List;
@@ -70,7 +70,7 @@ class StageProgressTest {
                 new WorkerInfo("w1", address, "", 1, ""),
                 new Term(1),
                 JobStatus.Role.ACTIVE,
-                Stance.WARM,
+                Readiness.WARM,
                 List.of(ranges),
                 Counters.ZERO);
         return StageProgress.of(

@@ -9,8 +9,8 @@ import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Parameters;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
@@ -39,7 +39,7 @@ final class Crowd {
 
     private final Job job = new Metering().job(Parameters.none());
     private final Path directory;
-    private final Store store;
+    private final ObjectStore store;
     private final String bootstrap;
     private final List<Address> controllers;
     private final Settings settings;

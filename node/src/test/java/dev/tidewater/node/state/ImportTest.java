@@ -20,20 +20,20 @@ import dev.tidewater.api.StateGenerator;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellWriter;
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.savepoint.Catalog;
-import dev.tidewater.engine.savepoint.RunSorter;
-import dev.tidewater.engine.savepoint.SavedCells;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.SavedCells;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SstSorter;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.node.importing.GeneratedState;
 import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.ImportedShards;
@@ -462,11 +462,11 @@ class ImportTest {
         CellWriter cell = new CellWriter();
         cell.add(CellNames.startOf("a"), 2, new byte[1], 0, 1);
         try (LocalDisk disk = new LocalDisk(directory.resolve("scratch"));
-                RunSorter sorter = new RunSorter(disk, store, 4096, 64 << 10, names::next)) {
+                SstSorter sorter = new SstSorter(disk, store, 4096, 64 << 10, names::next)) {
             for (long key = 0; key < 5000; key++) {
-                sorter.add(0, Family.VALUES, Codecs.LONG.encode(key), cell.array(), 0, cell.size());
+                sorter.add(0, ColumnFamily.VALUES, Codecs.LONG.encode(key), cell.array(), 0, cell.size());
             }
-            List<Layer> layers = sorter.upload(0, 100);
+            List<SstView> layers = sorter.upload(0, 100);
 
             assertThat(layers).hasSize(8);
             assertThat(disk.list()).isEmpty();

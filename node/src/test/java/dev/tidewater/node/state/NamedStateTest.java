@@ -10,7 +10,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellNames;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

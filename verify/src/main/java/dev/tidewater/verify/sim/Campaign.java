@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Order;
 import dev.tidewater.verify.sim.world.Coverage;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class Campaign {
     /** Every mark that a few thousand seeds of the ledger should reach. */
     static final List<Enum<?>> MARKS = Stream.<Enum<?>[]>of(
-                    Rare.values(), Situation.values(), Fault.values(), Weather.Mishap.values(), Order.values())
+                    CoverageMark.values(), Situation.values(), Fault.values(), Weather.Mishap.values(), Order.values())
             .flatMap(Arrays::stream)
             .toList();
 

@@ -1,19 +1,19 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.control.log.ControlEvent;
-import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.savepoint.Catalog;
-import dev.tidewater.engine.savepoint.SavedPositions;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.SavedPositions;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
@@ -384,7 +384,8 @@ final class InputSimulation extends Simulation {
     private static void requireOnlyState(List<Checkpoint> starts) {
         for (Checkpoint start : starts) {
             if (!start.layers().stream()
-                    .allMatch(layer -> Family.ofState().contains(layer.run().family()))) {
+                    .allMatch(
+                            layer -> ColumnFamily.ofState().contains(layer.run().family()))) {
                 throw new Violation("P10", "a new job starts with runs that are no part of its state: " + start);
             }
         }

@@ -1,14 +1,14 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.checkpoint.RunName;
-import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.ProgressChecker;
 import dev.tidewater.verify.sim.clients.Operator;
@@ -88,7 +88,7 @@ final class Losses {
         }
         // Deletions that the store did not answer may still be on their way.
         world.timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
-        String garbage = new RunName(RunName.parse(victim.get()).orElseThrow().instance(), new Term(0), 0).toString();
+        String garbage = new SstName(SstName.parse(victim.get()).orElseThrow().instance(), new Term(0), 0).toString();
         cluster.store().plant(garbage);
         cluster.machines().forEach(cluster::boot);
         if (isWorkingSet.test(victim.get())) {

@@ -1,12 +1,12 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.control.log.ControlEvent;
-import dev.tidewater.engine.control.savepoints.Origin;
-import dev.tidewater.engine.port.Store;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
@@ -107,7 +107,7 @@ final class SaveAndRestore {
         return life.operator;
     }
 
-    Store store() {
+    ObjectStore store() {
         return saver.store();
     }
 

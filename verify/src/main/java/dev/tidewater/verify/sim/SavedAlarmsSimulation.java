@@ -2,8 +2,8 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.check.AlarmChecker;
 import dev.tidewater.verify.sim.check.InFlightChecker;
 import dev.tidewater.verify.sim.check.Patience;

@@ -1,7 +1,7 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.verify.sim.check.Audit;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.Patience;

@@ -7,7 +7,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.control.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;

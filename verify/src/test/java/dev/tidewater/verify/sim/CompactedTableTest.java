@@ -9,7 +9,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
-import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;

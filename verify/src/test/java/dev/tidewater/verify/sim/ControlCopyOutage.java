@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.control.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.port.Disk;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import java.io.IOException;
 import java.util.SortedMap;
@@ -23,10 +23,10 @@ final class ControlCopyOutage {
         lasts = false;
     }
 
-    private final class Refusing implements Store {
-        private final Store store;
+    private final class Refusing implements ObjectStore {
+        private final ObjectStore store;
 
-        Refusing(Store store) {
+        Refusing(ObjectStore store) {
             this.store = store;
         }
 

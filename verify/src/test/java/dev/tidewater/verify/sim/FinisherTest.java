@@ -4,12 +4,11 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.checkpoint.RecoveryPoint;
-import dev.tidewater.engine.commit.Finisher;
-import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.commit.JournalRecord.Commit;
-import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
-import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.journal.output.OutputRecovery;
+import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
@@ -19,6 +18,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimLog;
@@ -52,8 +52,8 @@ class FinisherTest {
     private final Ports ports =
             new Ports(loop, log, null, null, null, null, world.dice().generator(), _ -> {});
     private final Publisher publisher = Publisher.ofFencedTerm(ports, JOURNAL, PRODUCER, Runnable::run);
-    private final List<Finisher> others = new ArrayList<>();
-    private final Finisher.Budget budget = new Finisher.Budget() {
+    private final List<OutputRecovery> others = new ArrayList<>();
+    private final OutputRecovery.Budget budget = new OutputRecovery.Budget() {
         @Override
         public long roomBytes() {
             return ROOM_BYTES;
@@ -64,7 +64,8 @@ class FinisherTest {
             return heldByOthers() > SHARED_BYTES;
         }
     };
-    private final Finisher finisher = new Finisher(ports, JOURNAL, TERM, new RecoveryPoint(1, 0), publisher, budget);
+    private final OutputRecovery finisher =
+            new OutputRecovery(ports, JOURNAL, TERM, new RecoveryPoint(1, 0), publisher, budget);
     private final List<Long> stuck = new ArrayList<>();
     private final List<Long> flowing = new ArrayList<>();
     private long mostHeldBytes;
@@ -136,7 +137,7 @@ class FinisherTest {
                     new OutputBatch(STUCK, 0, backlog, records((long) i * backlog, backlog), Position.BEGINNING);
             Commit commit = new Commit(term, 1, 0, Optional.empty(), List.of(), List.of(carried), List.of());
             Publisher own = Publisher.ofFencedTerm(ports, JOURNAL, i + 1, Runnable::run);
-            others.add(new Finisher(ports, JOURNAL, term, new RecoveryPoint(1, append(commit)), own, budget));
+            others.add(new OutputRecovery(ports, JOURNAL, term, new RecoveryPoint(1, append(commit)), own, budget));
             others.getLast().onCommit(commit);
             others.getLast().finish(append(new JournalRecord.Fence(term)), true, () -> ended.add(term));
         }
@@ -152,7 +153,7 @@ class FinisherTest {
     }
 
     private long heldByOthers() {
-        return others.stream().mapToLong(Finisher::heldBytes).sum();
+        return others.stream().mapToLong(OutputRecovery::heldBytes).sum();
     }
 
     private void publishAsTheWorker(long first, int count) {

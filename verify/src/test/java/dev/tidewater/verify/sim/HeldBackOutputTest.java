@@ -5,13 +5,13 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.commit.Evidence;
-import dev.tidewater.engine.commit.FenceCheck;
-import dev.tidewater.engine.commit.JournalRecord.Commit;
-import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
-import dev.tidewater.engine.commit.OutputTopic;
-import dev.tidewater.engine.commit.OutputWatch;
-import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.journal.output.AbsenceProof;
+import dev.tidewater.engine.journal.output.FenceCheck;
+import dev.tidewater.engine.journal.output.OutputTopic;
+import dev.tidewater.engine.journal.output.OutputWatch;
+import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
@@ -204,7 +204,7 @@ class HeldBackOutputTest {
         world.timeline().runFor(100 * MILLIS);
         assertThat(watch.isReady()).isTrue();
         Publisher publisher = Publisher.ofOwnTerm(ports, JOURNAL, PRODUCER, watch, check, () -> {});
-        publisher.wasUnfencedAt(Evidence.now(ports));
+        publisher.wasUnfencedAt(AbsenceProof.now(ports));
         return publisher;
     }
 

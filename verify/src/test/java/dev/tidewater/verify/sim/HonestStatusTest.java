@@ -5,14 +5,14 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.OutputRecords;
-import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SaveStatus;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Ledger;
@@ -134,7 +134,7 @@ class HonestStatusTest extends StagedJob {
 
     @Test
     void aDeposedLeaderDoesNotTakeWhatItsSuccessorCollectedForLost() {
-        List<Rare> seen = new ArrayList<>();
+        List<CoverageMark> seen = new ArrayList<>();
         cluster.witness((_, rare) -> seen.add(rare));
         snapshotUntil(() -> cluster.store().runs().size() >= scenario.partitions());
         Set<String> leader =
@@ -149,7 +149,7 @@ class HonestStatusTest extends StagedJob {
         snapshotUntil(() -> !cluster.store().runs().containsAll(known));
         world.timeline().runFor(2 * scenario.settings().collectionInterval().toNanos());
 
-        assertThat(seen).contains(Rare.RUN_COLLECTED).doesNotContain(Rare.LOST_RUN_NOTICED);
+        assertThat(seen).contains(CoverageMark.RUN_COLLECTED).doesNotContain(CoverageMark.LOST_RUN_NOTICED);
     }
 
     private void restartEverything() {

@@ -3,12 +3,12 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.KnownBug;
-import dev.tidewater.engine.control.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
-import dev.tidewater.engine.savepoint.OneFile;
+import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimLoop;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.KnownBug;
-import dev.tidewater.engine.commit.Evidence;
-import dev.tidewater.engine.commit.FenceCheck;
-import dev.tidewater.engine.commit.JournalRecord.Commit;
-import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
-import dev.tidewater.engine.commit.OutputWatch;
-import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.journal.output.AbsenceProof;
+import dev.tidewater.engine.journal.output.FenceCheck;
+import dev.tidewater.engine.journal.output.OutputWatch;
+import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
@@ -69,7 +69,7 @@ class LateOutputTest {
         Ports zombiePorts = ports(zombieLoop);
         Ports finisherPorts = ports(new SimLoop(world, "finisher"));
         Commit commit = commitAt(end());
-        Evidence counted = Evidence.now(zombiePorts);
+        AbsenceProof counted = AbsenceProof.now(zombiePorts);
         Runnable wake = zombieLoop.pause();
         zombieLoop.schedule(0, () -> ownPublisher(zombiePorts, counted, FENCED).add(commit));
         world.timeline().after(pauseSeconds * SECONDS, wake);
@@ -93,7 +93,7 @@ class LateOutputTest {
         SimLoop zombieLoop = new SimLoop(world, "zombie");
         Ports zombiePorts = ports(zombieLoop);
         Commit commit = commitAt(end());
-        Publisher zombie = ownPublisher(zombiePorts, Evidence.now(zombiePorts), FENCED);
+        Publisher zombie = ownPublisher(zombiePorts, AbsenceProof.now(zombiePorts), FENCED);
         Runnable wake = zombieLoop.suspend();
 
         skipAndPublishTheSuccessors(commit);
@@ -114,7 +114,7 @@ class LateOutputTest {
         zombiePorts.log().guardOutput(OUTPUT.topic(), true, _ -> {});
         Commit commit = commitAt(end());
         Runnable mend = world.weather().holdBackRequests(zombieLoop.host());
-        ownPublisher(zombiePorts, Evidence.now(zombiePorts), FENCED).add(commit);
+        ownPublisher(zombiePorts, AbsenceProof.now(zombiePorts), FENCED).add(commit);
 
         skipAndPublishTheSuccessors(commit);
         mend.run();
@@ -153,7 +153,7 @@ class LateOutputTest {
         log.guardOutput(OUTPUT.topic(), true, _ -> {});
         Commit commit = commitAt(end());
         Runnable mend = world.weather().holdBackRequests(zombieLoop.host());
-        ownPublisher(misled, Evidence.now(misled), FENCED).add(commit);
+        ownPublisher(misled, AbsenceProof.now(misled), FENCED).add(commit);
 
         skipAndPublishTheSuccessors(commit);
         mend.run();
@@ -215,7 +215,7 @@ class LateOutputTest {
         zombiePorts.log().guardOutput(OUTPUT.topic(), true, _ -> {});
         Commit commit = commitAt(end());
         Runnable mend = world.weather().holdBackRequests(zombieLoop.host());
-        ownPublisher(zombiePorts, Evidence.now(zombiePorts), FENCED).add(commit);
+        ownPublisher(zombiePorts, AbsenceProof.now(zombiePorts), FENCED).add(commit);
         Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED)
                 .add(commit);
         world.timeline().runFor(5 * SECONDS);
@@ -257,7 +257,7 @@ class LateOutputTest {
         Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
         List<Commit> commits = List.of(commitOf(1, "first", end()), commitOf(2, "second", end()));
         List<Runnable> checks = new ArrayList<>();
-        Publisher zombie = ownPublisher(zombiePorts, Evidence.now(zombiePorts), checks::add);
+        Publisher zombie = ownPublisher(zombiePorts, AbsenceProof.now(zombiePorts), checks::add);
         commits.forEach(zombie::add);
         world.timeline().runUntil(() -> partition().writtenEnd() > 0, SECONDS);
         Runnable wake = zombieLoop.pause();
@@ -270,7 +270,7 @@ class LateOutputTest {
         for (int commit = 0; commit < 5; commit++) {
             List<Runnable> passed = List.copyOf(checks);
             checks.clear();
-            zombie.wasUnfencedAt(Evidence.now(zombiePorts));
+            zombie.wasUnfencedAt(AbsenceProof.now(zombiePorts));
             passed.forEach(Runnable::run);
             world.timeline().runFor(SECONDS);
         }
@@ -284,7 +284,7 @@ class LateOutputTest {
         Ports ports = ports(new SimLoop(world, "worker"));
         List<Runnable> checks = new ArrayList<>();
         kafka.setMaxMessageBytes(OUTPUT.topic(), 1);
-        Publisher publisher = ownPublisher(ports, Evidence.now(ports), checks::add);
+        Publisher publisher = ownPublisher(ports, AbsenceProof.now(ports), checks::add);
         publisher.add(commitAt(end()));
         world.timeline().runFor(100 * MILLIS);
         assertThat(publisher.silentOutputs()).isEmpty();
@@ -339,7 +339,7 @@ class LateOutputTest {
         List.of("kept", "lost").forEach(this::produce);
         Commit commit = commitAt(end());
         partition().electUncleanly(1, (_, _) -> {});
-        ownPublisher(ports, Evidence.now(ports), UNFENCED).add(commit);
+        ownPublisher(ports, AbsenceProof.now(ports), UNFENCED).add(commit);
         world.timeline().runFor(LongAbsence.DURATION_NANOS);
 
         Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
@@ -350,7 +350,7 @@ class LateOutputTest {
         assertThat(written).containsExactly("kept", "lost", "term's");
     }
 
-    private static Publisher ownPublisher(Ports ports, Evidence counted, FenceCheck check) {
+    private static Publisher ownPublisher(Ports ports, AbsenceProof counted, FenceCheck check) {
         Publisher publisher = Publisher.ofOwnTerm(ports, JOURNAL, PRODUCER, new OutputWatch(ports), check, () -> {});
         publisher.wasUnfencedAt(counted);
         return publisher;

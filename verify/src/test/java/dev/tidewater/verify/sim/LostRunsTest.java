@@ -3,7 +3,7 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Ports;

@@ -10,16 +10,16 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
-import dev.tidewater.engine.cell.Page;
-import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
-import dev.tidewater.engine.protocol.Layout;
-import dev.tidewater.engine.state.CachedKey;
-import dev.tidewater.engine.state.Memory;
-import dev.tidewater.engine.state.RangeCache;
-import dev.tidewater.engine.state.StateAccess;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.cache.CacheBudget;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import java.io.IOException;
@@ -37,7 +37,7 @@ class ParkedCallTest {
     private static final int MISSES = 500;
 
     private final RangeCache cache = new RangeCache(
-            new Memory(1 << 30),
+            new CacheBudget(1 << 30),
             (query, _, _, then) -> then.accept(List.of(new Page(query.from(), query.until(), new byte[0]))));
     private final CachedKey key = cache.key(Codecs.STRING.encode("key"));
     private int reads;
@@ -165,7 +165,7 @@ class ParkedCallTest {
 
     private static JobCall<?, ?> callOf(Function<Runnable, Coroutine> coroutines, Consumer<Context> function) {
         Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES).process((_, _, context) -> function.accept(context));
-        Layout layout = new Layout("test", List.of(new Layout.Input("in", "in", 1, false)), List.of());
+        JobTopology layout = new JobTopology("test", List.of(new JobTopology.Input("in", "in", 1, false)), List.of());
         return new JobCall<>(
                 job, job.stages().getFirst(), layout, () -> 0, _ -> 1 << 20, new StateAccess.Shared(), coroutines);
     }

@@ -2,7 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Partition;

@@ -2,14 +2,14 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
-import dev.tidewater.engine.savepoint.SavepointId;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.ArrayList;

@@ -3,11 +3,11 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.commit.Evidence;
-import dev.tidewater.engine.commit.JournalRecord.Commit;
-import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
-import dev.tidewater.engine.commit.OutputWatch;
-import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.journal.output.AbsenceProof;
+import dev.tidewater.engine.journal.output.OutputWatch;
+import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -61,7 +61,7 @@ class SequenceWrapTest {
         List<Commit> commits = new ArrayList<>();
         for (int number = 0; number < COMMITS; number++) {
             commits.add(commit(number));
-            zombie.wasUnfencedAt(Evidence.now(zombiePorts));
+            zombie.wasUnfencedAt(AbsenceProof.now(zombiePorts));
             zombie.add(commits.getLast());
             world.timeline().runFor(10 * Timeline.MILLIS);
         }

@@ -4,18 +4,18 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.commit.Evidence;
-import dev.tidewater.engine.commit.JournalRecord.Commit;
-import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
-import dev.tidewater.engine.commit.OutputTopic;
-import dev.tidewater.engine.commit.OutputWatch;
-import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.journal.output.AbsenceProof;
+import dev.tidewater.engine.journal.output.OutputTopic;
+import dev.tidewater.engine.journal.output.OutputWatch;
+import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
-import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimLog;
@@ -41,7 +41,7 @@ class SlowOutputTest {
     private final World world = World.create(new Dice(1));
     private final SimKafka kafka = new SimKafka(world, 0);
     private final SimLoop loop = new SimLoop(world, "worker");
-    private final List<Rare> seen = new ArrayList<>();
+    private final List<CoverageMark> seen = new ArrayList<>();
     private final Ports ports = new Ports(
             loop,
             new SimLog(world, kafka, loop, SECONDS),
@@ -68,7 +68,7 @@ class SlowOutputTest {
             world.timeline().runFor(10 * SECONDS);
         }
 
-        publisher.wasUnfencedAt(Evidence.now(ports));
+        publisher.wasUnfencedAt(AbsenceProof.now(ports));
         publisher.add(commit());
         commitEvery(commitSeconds, publisher);
         world.timeline().runFor(120 * SECONDS + 500 * MILLIS);
@@ -76,12 +76,12 @@ class SlowOutputTest {
         // A batch may wait for a commit that is slower than it. In the simulator records shrink to a third.
         long batches = 120 / Math.max(ANSWER_SECONDS, commitSeconds) - 2;
         long recordsInABatch = 3 * LIMIT / RECORD_BYTES * 85 / 100;
-        assertThat(seen).doesNotContain(Rare.OUTPUT_SOUGHT_AFTER_A_LONG_WAIT);
+        assertThat(seen).doesNotContain(CoverageMark.OUTPUT_SOUGHT_AFTER_A_LONG_WAIT);
         assertThat(kafka.partitions(OUTPUT.topic()).getFirst().extent().end()).isGreaterThan(batches * recordsInABatch);
     }
 
     private void commitEvery(int seconds, Publisher publisher) {
-        Evidence sent = Evidence.now(ports);
+        AbsenceProof sent = AbsenceProof.now(ports);
         List<Runnable> passing = List.copyOf(fenceChecks);
         fenceChecks.clear();
         loop.schedule(seconds * SECONDS, () -> {

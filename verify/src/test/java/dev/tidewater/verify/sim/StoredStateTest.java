@@ -3,13 +3,13 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.Disk;
-import dev.tidewater.engine.port.Store;
-import dev.tidewater.engine.savepoint.Catalog;
-import dev.tidewater.engine.savepoint.OneFile;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.OneFile;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
@@ -117,7 +117,7 @@ class StoredStateTest extends StagedCounts {
         worker.kill();
         assertThatCode(() -> worker.disk().write(STRAY_RUN, 0, new byte[1], 1)).doesNotThrowAnyException();
         cluster.tap((machine, ports) -> machine.equals(worker)
-                ? ports.withStore(failing(Store.class, ports.store(), "read"::equals))
+                ? ports.withStore(failing(ObjectStore.class, ports.store(), "read"::equals))
                         .withDisk(failing(
                                 Disk.class,
                                 ports.disk(),
@@ -244,7 +244,7 @@ class StoredStateTest extends StagedCounts {
     }
 
     private void copyBack(NavigableMap<String, byte[]> replica) throws IOException {
-        Store store = cluster.store().connect("operator");
+        ObjectStore store = cluster.store().connect("operator");
         for (String name : replica.keySet()) {
             if (name.endsWith(".run") && store.size(name).isEmpty()) {
                 store.upload(name, new OneFile(replica.get(name)), replica.get(name).length);
@@ -509,9 +509,9 @@ class StoredStateTest extends StagedCounts {
         rescaleToOne();
     }
 
-    private static Store dyingAfterARun(Store real, Machine machine, List<String> uploaded) {
-        return (Store) Proxy.newProxyInstance(
-                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+    private static ObjectStore dyingAfterARun(ObjectStore real, Machine machine, List<String> uploaded) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
                     try {
                         Object answer = method.invoke(real, arguments);
                         if (uploaded.isEmpty()

@@ -4,7 +4,7 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;

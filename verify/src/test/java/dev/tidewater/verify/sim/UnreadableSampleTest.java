@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.io.IOException;
@@ -31,9 +31,9 @@ class UnreadableSampleTest extends StagedTallies {
                 .isPresent());
     }
 
-    private static Store failingToRead(Store real, AtomicBoolean fails) {
-        return (Store) Proxy.newProxyInstance(
-                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+    private static ObjectStore failingToRead(ObjectStore real, AtomicBoolean fails) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
                     if (fails.get() && method.getName().equals("read")) {
                         throw new IOException(arguments[0] + " is damaged");
                     }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -192,8 +192,8 @@ class UnsavedSpansTest {
     }
 
     private Ports withStoreThatFills(Ports ports) {
-        Store store = (Store) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+        ObjectStore store = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
                     if (storeIsFull && method.getName().equals("upload")) {
                         throw new IOException("No space left on device");
                     }

@@ -4,9 +4,9 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.commit.JournalRecord.Commit;
-import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
-import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;

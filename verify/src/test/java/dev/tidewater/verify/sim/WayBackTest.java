@@ -3,7 +3,7 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -113,9 +113,9 @@ class WayBackTest extends StagedCounts {
         assertThat(journal.extent().start()).isGreaterThan(after);
     }
 
-    private Store listingLate(Store store) {
-        return (Store) Proxy.newProxyInstance(
-                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+    private ObjectStore listingLate(ObjectStore store) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
                     try {
                         Object answer = method.invoke(store, arguments);
                         if (answer instanceof Map<?, ?> sizes) {

@@ -1,6 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.state.Unencoded;
+import dev.tidewater.engine.worker.cache.Unencoded;
 
 /** A record for the output with this place among the job's. */
 public sealed interface Emitted {

@@ -23,24 +23,24 @@ import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
-import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
-import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.schema.UndeclaredStates;
-import dev.tidewater.engine.state.CachedKey;
-import dev.tidewater.engine.state.LoadedPages;
-import dev.tidewater.engine.state.PinnedPages;
-import dev.tidewater.engine.state.StateAccess;
-import dev.tidewater.engine.state.WriteSet;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.LoadedPages;
+import dev.tidewater.engine.worker.cache.PinnedPages;
+import dev.tidewater.engine.worker.cache.StateAccess;
+import dev.tidewater.engine.worker.cache.WriteSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -111,7 +111,7 @@ public final class JobCall<K, V> implements Context {
     public JobCall(
             Job job,
             Stage<K, V> stage,
-            Layout layout,
+            JobTopology layout,
             TimeOfDay clock,
             IntUnaryOperator maxRecordBytes,
             StateAccess.Shared shared,

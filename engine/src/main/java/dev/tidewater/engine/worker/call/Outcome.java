@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Service;
-import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.concurrent.Callable;
 
 /** How far one call of the job's code has come. */

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

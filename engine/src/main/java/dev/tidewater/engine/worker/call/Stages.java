@@ -3,16 +3,15 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HeldRecord;
-import dev.tidewater.engine.protocol.Layout;
-import dev.tidewater.engine.schema.Code;
-import dev.tidewater.engine.schema.Trust;
-import dev.tidewater.engine.schema.UndeclaredStates;
-import dev.tidewater.engine.state.StateAccess;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.Trust;
+import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.FutureRecords;
@@ -20,6 +19,7 @@ import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.cache.StateAccess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -44,7 +44,7 @@ public final class Stages {
     private final List<Pool> pools = new ArrayList<>();
     private final List<UndeclaredStates> undeclared = new ArrayList<>();
     private final Job job;
-    private final Layout layout;
+    private final JobTopology layout;
     private final JobClock clock;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
@@ -55,7 +55,7 @@ public final class Stages {
             Job job,
             Code code,
             Trust trust,
-            Layout layout,
+            JobTopology layout,
             Loop loop,
             JobClock clock,
             IntUnaryOperator maxRecordBytes) {
@@ -63,7 +63,7 @@ public final class Stages {
         this.layout = layout;
         this.clock = clock;
         List<String> names = job.stages().stream().map(Stage::name).toList();
-        if (!names.equals(layout.inputs().stream().map(Layout.Input::stage).toList())) {
+        if (!names.equals(layout.inputs().stream().map(JobTopology.Input::stage).toList())) {
             throw new IllegalStateException("this worker's job has the stages " + names
                     + ", which are not those of the running job. Run the same job on every node");
         }
@@ -115,7 +115,7 @@ public final class Stages {
         return clock;
     }
 
-    public Layout layout() {
+    public JobTopology layout() {
         return layout;
     }
 
@@ -126,7 +126,7 @@ public final class Stages {
 
     /** The stage that a read goes to, unless there is no such stage with keys. */
     public Optional<JobCall<?, ?>> named(String name) {
-        return Layout.stageNamed(job, name).stream()
+        return JobTopology.stageNamed(job, name).stream()
                 .<JobCall<?, ?>>mapToObj(calls::get)
                 .filter(JobCall::isKeyed)
                 .findFirst();

@@ -2,7 +2,7 @@ package dev.tidewater.verify.chaos.clients;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
 import java.time.Duration;
 import java.util.ArrayList;

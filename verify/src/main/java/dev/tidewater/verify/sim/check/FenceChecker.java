@@ -1,13 +1,13 @@
 package dev.tidewater.verify.sim.check;
 
-import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.control.log.ControlEvent;
-import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Coverage;

@@ -1,13 +1,13 @@
 package dev.tidewater.verify.sim.check;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.TopicUse;
-import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ public final class InFlightChecker {
     /** The last events when each controller last asked for an epoch. Which of them logged the cut is not known. */
     private final Map<Epoch, Map<Machine, Map<Partition, Long>>> whenAsked = new HashMap<>();
 
-    private @Nullable Layout layout;
+    private @Nullable JobTopology layout;
 
     public InFlightChecker(Cluster cluster) {
         cluster.kafka().observe((partition, offset, entry) -> {

@@ -1,10 +1,8 @@
 package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.cell.Groups;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -13,7 +11,9 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.WorkerInfo;
-import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.verify.sim.cluster.Move;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
 import dev.tidewater.verify.sim.world.Coverage;

@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim.check;
 
-import dev.tidewater.engine.control.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;

@@ -2,17 +2,17 @@ package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Service;
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.port.Witness;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Wiretap;
 import dev.tidewater.verify.sim.jobs.Alarms;
@@ -84,7 +84,7 @@ public final class RequestChecker {
         requests.clear();
     }
 
-    final class Watch implements Tasks, Witness {
+    final class Watch implements Tasks, CoverageSink {
         private final String host;
         private final Ports ports;
         private final Map<Term, Message.Assignment> assignments = new HashMap<>();
@@ -207,8 +207,8 @@ public final class RequestChecker {
         }
 
         @Override
-        public void saw(Rare rare) {
-            retriesEarly |= rare == Rare.FAILED_CALL_RETRIED_EARLY;
+        public void saw(CoverageMark rare) {
+            retriesEarly |= rare == CoverageMark.FAILED_CALL_RETRIED_EARLY;
             ports.witness().saw(rare);
         }
 

@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim.check;
 
-import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.AppliedRemedy;

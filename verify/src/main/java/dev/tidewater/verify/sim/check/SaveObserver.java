@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim.check;
 
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 
 /** Hears of each step of a savepoint as it becomes durable. */
 public interface SaveObserver {

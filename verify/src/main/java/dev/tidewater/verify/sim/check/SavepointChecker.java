@@ -8,16 +8,16 @@ import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellReader;
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.protocol.ReadAnswer;
-import dev.tidewater.engine.savepoint.SavedCells;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.SavedCells;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.LedgerOracle;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
@@ -69,7 +69,7 @@ public final class SavepointChecker implements SaveObserver {
     }
 
     /** Goes through it as an export does. */
-    public void check(Savepoint savepoint, Store store) {
+    public void check(Savepoint savepoint, ObjectStore store) {
         Map<String, PlainState> saved = new HashMap<>();
         for (Checkpoint part : savepoint.parts()) {
             try {

@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim.check;
 
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.Span;
-import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -67,7 +67,7 @@ public final class TwinChecker {
     public boolean isWorkingSet(String run) {
         return ownership.latestCheckpoints().stream()
                 .flatMap(checkpoint -> checkpoint.layers().stream())
-                .anyMatch(layer -> layer.run().name().equals(run) && layer.run().family() == Family.WORKING_SET);
+                .anyMatch(layer -> layer.run().name().equals(run) && layer.run().family() == ColumnFamily.WORKING_SET);
     }
 
     private void check(Checkpoint checkpoint) {

@@ -1,19 +1,19 @@
 package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellReader;
-import dev.tidewater.engine.cell.Page;
-import dev.tidewater.engine.cell.PageQuery;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.memory.MemoryDisk;
-import dev.tidewater.engine.memory.MemoryStore;
-import dev.tidewater.engine.run.Family;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.run.RunFiles;
+import dev.tidewater.engine.port.memory.MemoryDisk;
+import dev.tidewater.engine.port.memory.MemoryStore;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.MalformedException;
 import dev.tidewater.verify.sim.jobs.LedgerOracle;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
@@ -45,7 +45,7 @@ public final class WorkingSetChecker {
     /** By working set, the checkpoint in which each epoch was first seen to have it. */
     private final Map<String, SortedMap<Epoch, Checkpoint>> sightings = new HashMap<>();
 
-    private final Set<List<Layer>> checked = new HashSet<>();
+    private final Set<List<SstView>> checked = new HashSet<>();
 
     public WorkingSetChecker(SimStore store, LedgerOracle oracle) {
         this.store = store;
@@ -54,7 +54,7 @@ public final class WorkingSetChecker {
 
     public void check(Checkpoint checkpoint) {
         List<List<Span>> ahead = checkpoint.layers().stream()
-                .filter(layer -> layer.run().family() == Family.WORKING_SET)
+                .filter(layer -> layer.run().family() == ColumnFamily.WORKING_SET)
                 .map(file -> aheadBy(file, checkpoint))
                 .toList();
         if (ahead.isEmpty()
@@ -63,7 +63,7 @@ public final class WorkingSetChecker {
             return;
         }
         try {
-            RunFiles files = copyOf(checkpoint.layers());
+            SstFiles files = copyOf(checkpoint.layers());
             for (History key : busiestKeysOf(checkpoint)) {
                 compare(files, checkpoint, key.key());
             }
@@ -76,7 +76,7 @@ public final class WorkingSetChecker {
      * The commits that a working set may hold although no layer did, when it was first seen in the oldest epoch that had all
      * these keys. A successor can be seen before its predecessor, and a sibling's spans say nothing about these keys.
      */
-    private List<Span> aheadBy(Layer file, Checkpoint checkpoint) {
+    private List<Span> aheadBy(SstView file, Checkpoint checkpoint) {
         SortedMap<Epoch, Checkpoint> seen = sightings.computeIfAbsent(file.run().name(), _ -> new TreeMap<>());
         seen.putIfAbsent(checkpoint.epoch(), checkpoint);
         return seen.values().stream()
@@ -91,16 +91,16 @@ public final class WorkingSetChecker {
                 .anyMatch(span -> span.epoch().equals(earlier.epoch()) && span.firstCommit() <= earlier.lastCommit());
     }
 
-    private RunFiles copyOf(List<Layer> layers) throws IOException {
+    private SstFiles copyOf(List<SstView> layers) throws IOException {
         MemoryDisk disk = new MemoryDisk();
         MemoryStore copy = new MemoryStore();
-        for (Layer layer : layers) {
+        for (SstView layer : layers) {
             String name = layer.run().name();
             byte[] bytes = store.bytesOf(name).orElseThrow(() -> new IOException(name + " is lost"));
             disk.write(name, 0, bytes, bytes.length);
             copy.upload(name, disk, bytes.length);
         }
-        return new RunFiles(new MemoryDisk(), copy, 4096, 1 << 20);
+        return new SstFiles(new MemoryDisk(), copy, 4096, 1 << 20);
     }
 
     private List<History> busiestKeysOf(Checkpoint checkpoint) {
@@ -111,7 +111,7 @@ public final class WorkingSetChecker {
                 .toList();
     }
 
-    private static void compare(RunFiles files, Checkpoint checkpoint, String key) throws IOException {
+    private static void compare(SstFiles files, Checkpoint checkpoint, String key) throws IOException {
         byte[] bytes = Codecs.STRING.encode(key);
         PageQuery any = new PageQuery(bytes, CellNames.FIRST, CellNames.LAST, 1);
         for (Page saved : files.load(checkpoint.layers(), any, false)) {

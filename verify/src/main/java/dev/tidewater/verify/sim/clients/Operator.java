@@ -2,13 +2,13 @@ package dev.tidewater.verify.sim.clients;
 
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Move;

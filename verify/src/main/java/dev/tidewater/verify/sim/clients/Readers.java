@@ -1,9 +1,9 @@
 package dev.tidewater.verify.sim.clients;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.verify.sim.check.ReadChecker;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;

@@ -1,16 +1,16 @@
 package dev.tidewater.verify.sim.clients;
 
-import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.log.ControlEvent;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Stop;
-import dev.tidewater.engine.run.Run;
-import dev.tidewater.engine.savepoint.Catalog;
-import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.check.SaveObserver;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -74,7 +74,7 @@ public final class Saver {
         });
     }
 
-    public Store store() {
+    public ObjectStore store() {
         return cluster.store().connect(loop.host());
     }
 
@@ -174,7 +174,7 @@ public final class Saver {
     public void awaitSweep(Patience patience, List<Savepoint> complete) {
         Set<String> wanted = complete.stream()
                 .flatMap(it -> it.runs().stream())
-                .map(Run::name)
+                .map(SstFile::name)
                 .collect(Collectors.toSet());
         patience.await(
                 "the sweep",

@@ -4,10 +4,10 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.verify.sim.check.ReadChecker;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
@@ -32,7 +32,7 @@ final class StaleRouteReader {
     private final LedgerSenders senders;
     private final ReadChecker checker;
     private final SimLoop loop;
-    private final Exchange exchange;
+    private final RpcEndpoint exchange;
     private boolean stopped;
 
     StaleRouteReader(World world, Cluster cluster, LedgerSenders senders, ReadChecker checker) {
@@ -41,7 +41,7 @@ final class StaleRouteReader {
         this.senders = senders;
         this.checker = checker;
         this.loop = new SimLoop(world, "reader");
-        this.exchange = new Exchange(loop, cluster.bind(loop), dice.generator());
+        this.exchange = new RpcEndpoint(loop, cluster.bind(loop), dice.generator());
     }
 
     void start() {

@@ -1,14 +1,14 @@
 package dev.tidewater.verify.sim.clients;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.CellReader;
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Selection;
-import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.check.ReadChecker;
 import dev.tidewater.verify.sim.cluster.Cluster;

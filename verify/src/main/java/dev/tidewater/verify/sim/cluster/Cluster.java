@@ -2,20 +2,20 @@ package dev.tidewater.verify.sim.cluster;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
-import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.Controller;
-import dev.tidewater.engine.control.savepoints.Origin;
-import dev.tidewater.engine.control.storage.Site;
+import dev.tidewater.engine.controller.Controller;
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
-import dev.tidewater.engine.scaling.Scaling;
-import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.ports.SimKafka;
@@ -65,7 +65,7 @@ public final class Cluster {
     private final List<Machine> workers = new ArrayList<>();
     private final Map<Long, String> buildsByNonce = new HashMap<>();
     private final List<BiConsumer<Machine, Message>> eavesdroppers = new ArrayList<>(List.of(this::noteRefusals));
-    private BiConsumer<Machine, Rare> witness = (_, _) -> {};
+    private BiConsumer<Machine, CoverageMark> witness = (_, _) -> {};
     private BiConsumer<Machine, Worker> onWorkerStart = (_, _) -> {};
     private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
     private BiConsumer<String, String> onRefusal = (_, why) -> {
@@ -241,7 +241,7 @@ public final class Cluster {
     }
 
     /** Sets who is told, from inside the engine's own step, that a machine is on a rare path. */
-    public void witness(BiConsumer<Machine, Rare> witness) {
+    public void witness(BiConsumer<Machine, CoverageMark> witness) {
         this.witness = witness;
     }
 

@@ -1,7 +1,7 @@
 package dev.tidewater.verify.sim.cluster;
 
-import dev.tidewater.engine.control.log.ControlEvent;
-import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlRecord;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;

@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim.cluster;
 
-import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Address;
-import dev.tidewater.engine.worker.Farewell;
+import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.worker.GracefulShutdown;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.verify.sim.ports.SimDisk;
 import dev.tidewater.verify.sim.ports.SimLoop;
@@ -56,7 +56,7 @@ public final class Machine {
     }
 
     /** Sends a worker's process its first SIGTERM, and says how it ended unless it is killed first. */
-    public void terminate(Duration patience, Consumer<Farewell.Outcome> onExit) {
+    public void terminate(Duration patience, Consumer<GracefulShutdown.Outcome> onExit) {
         Worker running = worker;
         worker = null;
         SimLoop process = loop;

@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim.faults;
 
-import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;

@@ -2,7 +2,7 @@ package dev.tidewater.verify.sim.faults;
 
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 
-import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -28,7 +28,7 @@ public final class Nemesis {
     private final Cluster cluster;
     private final Sabotage sabotage;
     private final LateCommits lateCommits;
-    private final Map<Rare, Fault> ambushes = new EnumMap<>(Rare.class);
+    private final Map<CoverageMark, Fault> ambushes = new EnumMap<>(CoverageMark.class);
     private final List<Fault> awaitingMove = new ArrayList<>();
     private Optional<Move> lastMove = Optional.empty();
     private boolean stopped;
@@ -79,7 +79,7 @@ public final class Nemesis {
             default -> {
                 // Most marks never come up in a given run, so one fault waits at several.
                 for (int i = 0; i < 4; i++) {
-                    ambushes.put(dice.pick(List.of(Rare.values())), fault);
+                    ambushes.put(dice.pick(List.of(CoverageMark.values())), fault);
                 }
             }
         }
@@ -104,7 +104,7 @@ public final class Nemesis {
         awaitingMove.clear();
     }
 
-    private void onRarePath(Machine machine, Rare mark) {
+    private void onRarePath(Machine machine, CoverageMark mark) {
         Fault fault = ambushes.remove(mark);
         if (fault == null || stopped) {
             return;

@@ -5,7 +5,7 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.WorkerInfo;
-import dev.tidewater.engine.worker.Farewell;
+import dev.tidewater.engine.worker.GracefulShutdown;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -172,7 +172,7 @@ final class Sabotage {
         machine.terminate(patience, outcome -> {
             world.coverage()
                     .reached(
-                            outcome == Farewell.Outcome.DRAINED
+                            outcome == GracefulShutdown.Outcome.DRAINED
                                     ? Situation.DRAINED_ON_SIGTERM
                                     : Situation.EXITED_UNDRAINED);
             world.timeline().after(dice.spread(MILLIS, failureTimeoutNanos), () -> restart(machine));

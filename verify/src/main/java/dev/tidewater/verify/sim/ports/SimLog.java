@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim.ports;
 
+import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.ClockGap;
-import dev.tidewater.engine.port.Gathering;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.LeaderClock;
 import dev.tidewater.engine.port.Log;
@@ -418,7 +418,7 @@ public final class SimLog implements Log {
     @Override
     public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
         call(then, answer -> {
-            Gathering<Position> ends = new Gathering<>(partitions, answer);
+            AllOf<Position> ends = new AllOf<>(partitions, answer);
             for (int index = 0; index < partitions; index++) {
                 Partition partition = new Partition(topic, index);
                 Consumer<Result<Position>> part = ends.part(index);

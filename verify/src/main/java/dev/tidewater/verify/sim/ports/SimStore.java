@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim.ports;
 
-import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.port.Disk;
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
@@ -87,7 +87,7 @@ public final class SimStore {
     /** The names of the runs that are no savepoint's. */
     public List<String> runs() {
         return objects.keySet().stream()
-                .filter(name -> RunName.parse(name).isPresent() && !name.startsWith("savepoint."))
+                .filter(name -> SstName.parse(name).isPresent() && !name.startsWith("savepoint."))
                 .toList();
     }
 
@@ -132,7 +132,7 @@ public final class SimStore {
     }
 
     /** One process's view of the store. */
-    public final class Session implements Store {
+    public final class Session implements ObjectStore {
         private final String host;
         private long nanosSpent;
 

@@ -2,7 +2,7 @@ package dev.tidewater.verify.chaos.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.List;
 import java.util.Optional;

@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.engine.KnownBug;
-import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
@@ -15,6 +14,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.Ledger.Line;
 import dev.tidewater.verify.sim.jobs.LedgerEvent;

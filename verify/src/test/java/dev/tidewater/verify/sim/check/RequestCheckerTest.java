@@ -3,18 +3,18 @@ package dev.tidewater.verify.sim.check;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.verify.sim.jobs.Lookups.Request;
 import dev.tidewater.verify.sim.world.Coverage;
 import java.time.Duration;
@@ -61,7 +61,7 @@ class RequestCheckerTest {
     void aCallThatThrewExcusesOnlyItsOwnKey() {
         worker.sawCallBeginAgain(Codecs.STRING.encode("0"));
         worker.sawJobThrow(new IllegalStateException());
-        worker.saw(Rare.FAILED_CALL_RETRIED_EARLY);
+        worker.saw(CoverageMark.FAILED_CALL_RETRIED_EARLY);
 
         ask("0");
         assertThatThrownBy(() -> ask("1")).hasMessageContainingAll("P16", "repeated");
@@ -70,7 +70,7 @@ class RequestCheckerTest {
     @Test
     void aCallThatBeginsAgainWithoutHavingFailedIsNotExcused() {
         worker.sawCallBeginAgain(Codecs.STRING.encode("1"));
-        worker.saw(Rare.FAILED_CALL_RETRIED_EARLY);
+        worker.saw(CoverageMark.FAILED_CALL_RETRIED_EARLY);
         worker.sawCallBeginAgain(Codecs.STRING.encode("0"));
 
         ask("0");

@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim.ports;
 
-import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.StoreContract;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.World;
@@ -9,7 +9,7 @@ class SimStoreTest extends StoreContract {
     private final SimStore shared = new SimStore(World.create(new Dice(1)));
 
     @Override
-    protected Store connect() {
+    protected ObjectStore connect() {
         return shared.connect("host");
     }
 }

@@ -1,2 +1,0 @@
-/** Reads and operator commands, from any node to the node that can answer them. */
-package dev.tidewater.engine.client;

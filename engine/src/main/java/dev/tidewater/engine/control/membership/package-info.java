@@ -1,8 +1,0 @@
-/**
- * A term from its beginning to its end, as the leader sees it.
- *
- * <p>{@code Admissions} gives a worker its term, once {@code Vetting} has passed its code. The {@code Roster} keeps what its
- * heartbeats say, and {@code Assignments} tells it what to hold. The {@code FailureDetector} decides when to give up on it, and
- * {@code TermCloser} then fences its journal and finishes its outputs.
- */
-package dev.tidewater.engine.control.membership;

@@ -1,0 +1,220 @@
+package dev.tidewater.engine.controller;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.log.ControlLogWriter;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Obstacle;
+import dev.tidewater.engine.controller.log.Standby;
+import dev.tidewater.engine.controller.log.UnansweredWorkers;
+import dev.tidewater.engine.controller.log.UnreachedPartitions;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.savepoints.Restoration;
+import dev.tidewater.engine.controller.storage.ControlRecovery;
+import dev.tidewater.engine.controller.storage.EarlierJobs;
+import dev.tidewater.engine.controller.storage.Site;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Lifetime;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.JobId;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.OwnJob;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.client.Client;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One controller process. It is a standby until it claims the control log, and again once it has been fenced. */
+public final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Topics topics;
+    private final Job job;
+    private final Optional<Origin> origin;
+    private final Scaling scaling;
+    private final Site site;
+    private final RpcEndpoint exchange;
+    private final Client client;
+    private final Obstacle obstacle;
+    private final OwnCode ownCode;
+    private final UnansweredWorkers unanswered;
+    private final UnreachedPartitions unreached;
+    private Consumer<Boolean> onVetted = _ -> {};
+    private @Nullable Leader leader;
+
+    /** Why it does not serve the job, as a predicate of a sentence. */
+    private String waiting = Client.NOT_LEADING;
+
+    private Controller(
+            Ports ports,
+            Settings settings,
+            String jobName,
+            Job job,
+            List<Address> controllers,
+            Optional<Origin> origin,
+            Scaling scaling,
+            Site site) {
+        this.site = site;
+        this.origin = origin;
+        this.ports = ports;
+        this.settings = settings;
+        this.topics = new Topics(jobName);
+        this.job = job.requireWhole();
+        this.ownCode = new OwnCode(job, topics);
+        this.scaling = scaling;
+        this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
+        this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
+        this.unreached = new UnreachedPartitions(ports, settings);
+        this.obstacle = new Obstacle(ports.loop());
+        this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
+    }
+
+    /** A controller that changes the job's size and layout only when told to. */
+    public static Controller start(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
+        return start(ports, settings, jobName, job, controllers, Optional.empty(), Scaling.MANUAL, Site.UNNAMED);
+    }
+
+    public static Controller start(
+            Ports ports,
+            Settings settings,
+            String jobName,
+            Job job,
+            List<Address> controllers,
+            Optional<Origin> origin,
+            Scaling scaling,
+            Site site) {
+        Controller controller = new Controller(ports, settings, jobName, job, controllers, origin, scaling, site);
+        OwnJob.watch(ports, settings, controller.topics, controller.exchange, () -> {});
+        controller.standBy();
+        return controller;
+    }
+
+    public Client client() {
+        return client;
+    }
+
+    /** Sets who is told, again and again while this is a standby, whether its code could lead the job. */
+    public void whenVetted(Consumer<Boolean> listener) {
+        onVetted = listener;
+    }
+
+    /** Empty unless this controller leads. */
+    public Optional<Observation> observe(long lastMillis) {
+        return Optional.ofNullable(leader).map(it -> it.observe(lastMillis));
+    }
+
+    private void standBy() {
+        leader = null;
+        waiting = Client.NOT_LEADING;
+        exchange.handleWith(new RpcEndpoint.Handler() {
+            /** It only ever says what it waits for, which a node that cannot reach Kafka either may hear too. */
+            @Override
+            public Optional<String> objectionTo(JobId sender) {
+                return exchange.job().filter(sender::contradicts).map(own -> own.objectionTo(sender));
+            }
+
+            @Override
+            public void onNotice(Message.Notice notice) {
+                unanswered.onNotice(notice);
+            }
+
+            @Override
+            public void onRequest(Request request, Consumer<Response> reply) {
+                String why = obstacle.current()
+                        .filter(_ -> !waiting.contains(Client.REFUSES))
+                        .map(failure -> Client.NOT_LEADING + ", and " + failure)
+                        .orElse(waiting);
+                reply.accept(new Response.Declined("the controller at " + exchange.address() + why));
+            }
+        });
+        Standby.start(
+                ports,
+                settings,
+                new Partition(topics.control(), 0),
+                obstacle,
+                new Standby.Heir() {
+                    @Override
+                    public void lead(Partition log, ControlState state, long generation) {
+                        Controller.this.lead(log, state, generation);
+                    }
+
+                    @Override
+                    public Optional<String> obstacleIn(ControlState state) {
+                        Optional<String> unfitness = ownCode.obstacleIn(state);
+                        onVetted.accept(unfitness.isEmpty());
+                        return unfitness;
+                    }
+
+                    @Override
+                    public UnansweredWorkers unanswered() {
+                        return unanswered;
+                    }
+
+                    @Override
+                    public UnreachedPartitions unreached() {
+                        return unreached;
+                    }
+                },
+                trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));
+    }
+
+    private void waitBecause(String why) {
+        if (why.startsWith(Client.REFUSES) && !waiting.endsWith(why)) {
+            LOG.error("This controller {}", why);
+        }
+        waiting = " " + why;
+    }
+
+    private void lead(Partition log, ControlState state, long generation) {
+        LOG.info("Leading job {} as generation {}", topics.job(), generation);
+        if (state.isCreated()) {
+            ports.witness().saw(CoverageMark.CONTROLLER_TOOK_OVER);
+        }
+        obstacle.clear();
+        JobId id = new JobId(topics.job(), log.topicId());
+        exchange.speakFor(id);
+        Lifetime lifetime = new Lifetime(ports);
+        ControlLogWriter decisions = new ControlLogWriter(lifetime.ports(), settings, log, state, generation, () -> {
+            LOG.warn("Another controller has claimed the job; standing by");
+            lifetime.end();
+            standBy();
+        });
+        LeaderContext context =
+                new LeaderContext(lifetime.ports(), settings, topics, job, exchange, state, decisions, obstacle);
+        ControlRecovery.ifOrdered(
+                context, site, ownCode::obstacleIn, this::waitBecause, () -> begin(context, id, generation));
+    }
+
+    private void begin(LeaderContext context, JobId id, long generation) {
+        EarlierJobs.ruleOut(context, site, origin.map(Origin::savepoint), this::waitBecause, () -> {
+            waitBecause("is waiting for Kafka to describe the job's topics"
+                    + (origin.isEmpty()
+                            ? ""
+                            : ", or for the store " + ports.store().location() + " to give the savepoint"));
+            Creation.ensure(
+                    context,
+                    site,
+                    origin,
+                    () -> Restoration.claim(
+                            context,
+                            site,
+                            origin,
+                            generation,
+                            () -> leader = Leader.start(context, id, scaling, site, generation)));
+        });
+    }
+}

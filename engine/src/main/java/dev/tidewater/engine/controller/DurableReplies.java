@@ -1,0 +1,103 @@
+package dev.tidewater.engine.controller;
+
+import dev.tidewater.engine.controller.log.ControlLogWriter;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.status.StatusBuilder;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.Response;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers operators without showing a decision that could still be lost. Usually an answer just waits for the control
+ * log. While that is slow no client would wait long enough, so the status is the latest one that has become durable.
+ */
+final class DurableReplies {
+    private static final long SAMPLES_MILLIS = 10_000;
+    private static final long MAX_LAG_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final LeaderContext context;
+    private final ControlLogWriter decisions;
+    private final StatusBuilder overview;
+    private @Nullable Observation late;
+    private long lateTakenNanos;
+    private boolean preparing;
+
+    DurableReplies(LeaderContext context, StatusBuilder overview) {
+        this.context = context;
+        this.decisions = context.decisions();
+        this.overview = overview;
+    }
+
+    void tick() {
+        if (!decisions.isSlow()) {
+            late = null;
+        } else if (!preparing) {
+            preparing = true;
+            Observation observation = overview.observe(SAMPLES_MILLIS);
+            long takenNanos = context.nanos();
+            decisions.whenDurable(() -> {
+                preparing = false;
+                lateTakenNanos = takenNanos;
+                late = observation;
+            });
+        }
+    }
+
+    void describe(Consumer<Response> reply) {
+        if (late != null && decisions.obstacle().isEmpty()) {
+            reply.accept(new Response.Status(aged(late.status())));
+        } else {
+            whenDurable(new Response.Status(overview.status()), reply);
+        }
+    }
+
+    void observe(long lastMillis, Consumer<Response> reply) {
+        if (late != null && decisions.obstacle().isEmpty()) {
+            reply.accept(new Response.Observed(late.withStatus(aged(late.status()))));
+        } else {
+            whenDurable(new Response.Observed(overview.observe(lastMillis)), reply);
+        }
+    }
+
+    /** That no input was waiting some time ago does not show that none is now. */
+    private JobStatus aged(JobStatus status) {
+        return context.nanos() - lateTakenNanos > MAX_LAG_AGE_NANOS
+                ? status.mapRanges(range -> range.lag() == 0 ? range.withUnknownLag() : range)
+                : status;
+    }
+
+    /** Whoever cannot be answered in time is told what holds the answer up. */
+    void whenDurable(Response response, Consumer<Response> reply) {
+        Reply once = new Reply(reply);
+        Runnable decline = () -> once.send(new Response.Declined("the leading controller " + decisions.delay()));
+        if (decisions.obstacle().isPresent()) {
+            decline.run();
+            return;
+        }
+        decisions.whenDurable(() -> once.send(response));
+        if (once.to != null) {
+            Duration beforeItGivesUp =
+                    context.settings().failureTimeout().multipliedBy(3).dividedBy(4);
+            context.ports().loop().schedule(beforeItGivesUp, decline);
+        }
+    }
+
+    /** Only the first answer is sent. */
+    private static final class Reply {
+        private @Nullable Consumer<Response> to;
+
+        Reply(Consumer<Response> to) {
+            this.to = to;
+        }
+
+        void send(Response response) {
+            if (to != null) {
+                to.accept(response);
+                to = null;
+            }
+        }
+    }
+}

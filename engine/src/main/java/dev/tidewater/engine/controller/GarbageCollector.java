@@ -1,0 +1,265 @@
+package dev.tidewater.engine.controller;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.LoggedSavepoint;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.savepoints.SavepointTaker;
+import dev.tidewater.engine.controller.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.StageTrimmer;
+import dev.tidewater.engine.controller.storage.StoreAudit;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.checkpoint.SstName;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one collector of runs and journal spans.
+ *
+ * <p>Anything that a range may ever read is in a root or is yet to be written, so garbage stays garbage and it does no
+ * harm to delete it late. It acts only after the control log has confirmed that no later leader had made epochs or
+ * terms that it does not know.
+ */
+final class GarbageCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+
+    private static final int DELETIONS_PER_TASK = 256;
+
+    private final LeaderContext context;
+    private final Ports ports;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final StoreAudit audit;
+    private final SavepointTaker savepoints;
+    private final StageTrimmer stages;
+    private final Map<Partition, Long> trimmedTo = new HashMap<>();
+
+    /** The deletions of the last sweep, if they had to wait. */
+    private Runnable putOff = () -> {};
+
+    private int deleting;
+    private boolean releasing;
+
+    GarbageCollector(LeaderContext context, HeartbeatTracker roster, StoreAudit audit, SavepointTaker savepoints) {
+        this.savepoints = savepoints;
+        this.audit = audit;
+        this.context = context;
+        this.ports = context.ports();
+        this.state = context.state();
+        this.roster = roster;
+        this.stages = new StageTrimmer(ports, context.topics(), context.decisions()::whenConfirmed);
+    }
+
+    void start() {
+        everyInterval(then -> {
+            trim();
+            then.run();
+        });
+        everyInterval(this::sweepStore);
+        // The gap between two attempts is short, and every interval could miss it.
+        savepoints.afterEachAttempt(() -> {
+            trim();
+            putOff.run();
+        });
+    }
+
+    private void trim() {
+        roots().ifPresent(roots -> {
+            trimJournals(roots);
+            // These trims are rare, so they do not wait for a fallback to catch up.
+            List<Checkpoint> readers = new ArrayList<>(roots);
+            state.fallbacks().forEach(readers::remove);
+            stages.trimIfDue(state.layout(), readers);
+            state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
+        });
+    }
+
+    private void everyInterval(Consumer<Runnable> work) {
+        ports.loop().schedule(context.settings().collectionInterval(), () -> work.accept(() -> everyInterval(work)));
+    }
+
+    private Optional<List<Checkpoint>> roots() {
+        if (savepoints.isCutting()) {
+            return Optional.empty();
+        }
+        return jobRoots()
+                .map(roots -> Stream.of(roots, waysBackOf(roots), savepointParts(), state.fallbacks())
+                        .flatMap(Collection::stream)
+                        .toList());
+    }
+
+    private static List<Checkpoint> waysBackOf(List<Checkpoint> roots) {
+        return roots.stream()
+                .filter(root -> root.wayBack().isPresent())
+                .map(Checkpoint::goneBack)
+                .toList();
+    }
+
+    private List<Checkpoint> savepointParts() {
+        return state.savingUnderWay().map(LoggedSavepoint::parts).orElse(List.of());
+    }
+
+    /** Every checkpoint that a range may yet be read from; or nothing, if some term has not said enough to tell. */
+    Optional<List<Checkpoint>> jobRoots() {
+        List<Checkpoint> roots = new ArrayList<>();
+        for (Member member : state.members()) {
+            Optional<Report> report = roster.reportOf(member.term());
+            if (report.isEmpty()) {
+                return Optional.empty();
+            }
+            report.get().restatement().checkpoints().stream()
+                    .filter(checkpoint -> state.isOpen(checkpoint.epoch()))
+                    .forEach(roots::add);
+        }
+        Set<Epoch> reported = roots.stream().map(Checkpoint::epoch).collect(Collectors.toSet());
+        for (EpochState tenure : state.tenures()) {
+            if (!tenure.isClosed() && tenure.adopted() && !reported.contains(tenure.epoch())) {
+                return Optional.empty();
+            }
+            tenure.closing().filter(closing -> state.isBuiltOn(tenure)).ifPresent(roots::add);
+        }
+        return Optional.of(roots);
+    }
+
+    private void trimJournals(List<Checkpoint> roots) {
+        long[] keepFrom =
+                state.journalEnds().stream().mapToLong(Long::longValue).toArray();
+        for (Member member : List.copyOf(state.members())) {
+            RecoveryPoint point = roster.reportOf(member.term()).orElseThrow().recoveryPoint();
+            if (!point.equals(member.recoveryPoint())) {
+                context.decisions().decide(new ControlEvent.Advanced(member.term(), point));
+            }
+            keepFrom[member.admission().journal()] = point.seekOffset();
+        }
+        roots.forEach(root -> spare(root.spans(), keepFrom));
+        List<Partition> journals =
+                IntStream.range(0, keepFrom.length).mapToObj(context::journal).toList();
+        context.decisions()
+                .whenConfirmed(() -> journals.stream()
+                        .filter(journal -> keepFrom[journal.index()] > trimmedTo.getOrDefault(journal, 0L))
+                        .forEach(journal -> ports.log().trim(journal, keepFrom[journal.index()], result -> {
+                            if (result instanceof Result.Ok) {
+                                ports.witness().saw(CoverageMark.JOURNAL_TRIMMED);
+                                trimmedTo.merge(journal, keepFrom[journal.index()], Math::max);
+                            }
+                        })));
+    }
+
+    /**
+     * Moves each journal's cut back to before these spans. A deposed leader that does not know it yet may hear of a
+     * journal that only its successor has given out; none of its trims will be confirmed.
+     */
+    static void spare(List<Span> spans, long[] keepFrom) {
+        for (Span span : spans) {
+            if (span.journal() < keepFrom.length) {
+                keepFrom[span.journal()] = Math.min(keepFrom[span.journal()], span.seekOffset());
+            }
+        }
+    }
+
+    /**
+     * Withdraws the job's claim on the savepoint that it started from, once merges have replaced all its runs. It does so in every
+     * round, since one attempt may have looked at the wrong store, and a claim whose upload timed out may land after it.
+     */
+    private void letGoOf(SavepointId origin, List<Checkpoint> roots) {
+        if (releasing
+                || roots.stream().flatMap(root -> root.layers().stream()).anyMatch(layer -> origin.owns(layer.run()))) {
+            return;
+        }
+        releasing = true;
+        String instance = state.layout().instance();
+        Tasks.Task<Result.Done> task = () -> {
+            new Catalog(ports.store()).release(origin, instance);
+            return Result.Done.DONE;
+        };
+        context.decisions().whenConfirmed(() -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, _ -> releasing = false));
+    }
+
+    /** The audit goes on while a savepoint is being cut, which can take minutes. Only the deletions wait. */
+    private void sweepStore(Runnable then) {
+        Optional<List<Checkpoint>> audited = jobRoots();
+        if (audited.isEmpty()) {
+            then.run();
+            return;
+        }
+        audit.run(audited.get(), savepointParts(), listing -> {
+            putOff = () -> {};
+            listing.ifPresent(names -> deleteGarbage(names, audited.get()));
+            then.run();
+        });
+    }
+
+    private void deleteGarbage(Set<String> listing, List<Checkpoint> audited) {
+        putOff = savepoints.isCutting() ? () -> deleteGarbage(listing, audited) : () -> {};
+        if (deleting == 0) {
+            // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
+            roots().map(latest ->
+                            Stream.concat(audited.stream(), latest.stream()).toList())
+                    .ifPresent(roots -> delete(garbageAmong(listing, roots)));
+        }
+    }
+
+    private List<String> garbageAmong(Set<String> names, List<Checkpoint> roots) {
+        Set<String> live = roots.stream()
+                .flatMap(root -> root.layers().stream())
+                .map(layer -> layer.run().name())
+                .collect(Collectors.toSet());
+        Stream<String> runs = names.stream()
+                .filter(name -> !live.contains(name)
+                        && SstName.parse(name).filter(this::isSettled).isPresent());
+        return Stream.concat(runs, ControlCopies.outdatedAmong(names)).toList();
+    }
+
+    /** Whether its writer can no longer add it to a lineage. */
+    private boolean isSettled(SstName run) {
+        return state.hasEnded(run.writer())
+                || roster.reportOf(run.writer())
+                        .filter(report -> run.number() < report.restatement().runsSettledBelow())
+                        .isPresent();
+    }
+
+    private void delete(List<String> garbage) {
+        for (int from = 0; from < garbage.size(); from += DELETIONS_PER_TASK) {
+            List<String> names = garbage.subList(from, Math.min(garbage.size(), from + DELETIONS_PER_TASK));
+            Tasks.Task<Result.Done> task = () -> {
+                ports.store().deleteAll(names);
+                return Result.Done.DONE;
+            };
+            deleting++;
+            context.decisions()
+                    .whenConfirmed(() -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
+                        deleting--;
+                        switch (result) {
+                            case Result.Ok<Result.Done> _ -> ports.witness().saw(CoverageMark.RUN_COLLECTED);
+                            case Result.Failed<Result.Done> failed ->
+                                LOG.warn("Could not delete unused runs: {}", failed.detail());
+                        }
+                    }));
+        }
+    }
+}

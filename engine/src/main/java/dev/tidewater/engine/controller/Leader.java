@@ -1,0 +1,397 @@
+package dev.tidewater.engine.controller;
+
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlLogWriter;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.Admissions;
+import dev.tidewater.engine.controller.membership.Assignments;
+import dev.tidewater.engine.controller.membership.Challenges;
+import dev.tidewater.engine.controller.membership.ClosingTerms;
+import dev.tidewater.engine.controller.membership.FailureDetector;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.StuckWorkers;
+import dev.tidewater.engine.controller.membership.TermCloser;
+import dev.tidewater.engine.controller.planning.Planning;
+import dev.tidewater.engine.controller.remedies.EarlierReceipts;
+import dev.tidewater.engine.controller.remedies.HungCalls;
+import dev.tidewater.engine.controller.remedies.JournalReplacer;
+import dev.tidewater.engine.controller.remedies.LostTails;
+import dev.tidewater.engine.controller.remedies.Remedies;
+import dev.tidewater.engine.controller.remedies.RepeatedResults;
+import dev.tidewater.engine.controller.remedies.StoreAcceptor;
+import dev.tidewater.engine.controller.savepoints.SavepointTaker;
+import dev.tidewater.engine.controller.status.StatusBuilder;
+import dev.tidewater.engine.controller.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.Fallbacks;
+import dev.tidewater.engine.controller.storage.JournalWatch;
+import dev.tidewater.engine.controller.storage.Markers;
+import dev.tidewater.engine.controller.storage.Site;
+import dev.tidewater.engine.controller.storage.StoreAudit;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobId;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leading controller: it takes in what workers say, and keeps deciding until the job is as it should be. */
+final class Leader implements RpcEndpoint.Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+    private final LeaderContext context;
+
+    /** Stays that of the log which it claimed, even if the name has become another job's. */
+    private final JobId id;
+
+    private final ControlState state;
+    private final ControlLogWriter decisions;
+    private final HeartbeatTracker roster;
+    private final Admissions admissions;
+    private final Assignments assignments;
+    private final FailureDetector detector;
+    private final ClosingTerms closingTerms;
+    private final StuckWorkers stuck;
+    private final HungCalls hungCalls;
+    private final Planning planning;
+    private final StoreAudit audit;
+    private final ControlCopies copies;
+    private final GarbageCollector collector;
+    private final UnusedJournals unusedJournals;
+    private final Markers markers;
+    private final Challenges challenges;
+    private final JournalWatch journal;
+    private final JournalReplacer journalReplacer;
+
+    private final EarlierReceipts earlierReceipts;
+    private final LostTails lostTails;
+    private final RepeatedResults repeats;
+    private final StatusBuilder overview;
+    private final DurableReplies replies;
+    private final SavepointTaker savepoints;
+    private final Remedies remedies;
+    private final TableWaits tableWaits;
+
+    private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
+        this.id = id;
+        StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
+        this.context = unguarded.withPorts(guard.ports());
+        this.state = context.state();
+        this.decisions = context.decisions();
+        this.roster = new HeartbeatTracker(context);
+        this.markers = new Markers(unguarded, guard, generation);
+        this.challenges = new Challenges(context, roster, guard, generation);
+        this.savepoints = new SavepointTaker(context, roster, guard);
+        this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
+        this.copies = new ControlCopies(context);
+        this.collector = new GarbageCollector(context, roster, audit, savepoints);
+        this.admissions = new Admissions(context, challenges, collector::jobRoots);
+        this.unusedJournals = new UnusedJournals(context, admissions::isTaken);
+        this.assignments = new Assignments(context, roster);
+        this.detector = new FailureDetector(context, roster, admissions, audit::hasFoundLosses, this::fence);
+        this.closingTerms = new ClosingTerms(context);
+        this.stuck = new StuckWorkers(context);
+        this.hungCalls = new HungCalls(context, roster, stuck, copies);
+        this.planning = new Planning(context, roster, admissions, scaling, this::fence);
+        this.journal = new JournalWatch(context, roster);
+        this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
+        this.earlierReceipts = new EarlierReceipts(context);
+        this.lostTails = new LostTails(context, closingTerms, earlierReceipts);
+        this.repeats = new RepeatedResults(context);
+        this.remedies = new Remedies(
+                context,
+                roster,
+                planning,
+                closingTerms,
+                stuck,
+                hungCalls,
+                new StoreAcceptor(guard, markers),
+                lostTails,
+                repeats,
+                journalReplacer);
+        this.tableWaits = new TableWaits(context, roster);
+        this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning);
+        this.replies = new DurableReplies(context, overview);
+        overview.alsoReport(savepoints::problems);
+        overview.alsoReport(planning::problems);
+        overview.alsoReport(journalReplacer::problems);
+        overview.alsoReport(lostTails::problems);
+        overview.alsoReport(audit::problems);
+        overview.alsoReport(repeats::problems);
+        overview.alsoReport(hungCalls::problems);
+        overview.alsoReport(detector::problems);
+    }
+
+    static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
+        Leader leader = new Leader(context, id, scaling, generation);
+        context.decisions().beforeEach(event -> {
+            leader.copies.onEvent(event);
+            leader.overview.onEvent(event);
+            leader.assignments.onEvent(event);
+        });
+        context.exchange().handleWith(leader);
+        leader.markers.start(site);
+        leader.challenges.start();
+        leader.journal.start();
+        leader.earlierReceipts.start();
+        leader.lostTails.start();
+        leader.copies.start();
+        leader.repeats.start();
+        leader.collector.start();
+        leader.savepoints.start();
+        leader.overview.start();
+        leader.tick();
+        leader.planning.start();
+        return leader;
+    }
+
+    Observation observe(long lastMillis) {
+        return overview.observe(lastMillis);
+    }
+
+    @Override
+    public Optional<String> objectionTo(JobId sender) {
+        if (sender.equals(id)) {
+            return Optional.empty();
+        }
+        return Optional.of(id.objectionTo(sender)
+                + decisions
+                        .obstacle()
+                        .map(_ -> ". That controller " + decisions.delay())
+                        .orElse(""));
+    }
+
+    @Override
+    public void onNotice(Message.Notice notice) {
+        switch (notice) {
+            case Message.Join join
+            when !join.job().equals(context.topics().job()) ->
+                LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
+            case Message.Join _ when !hasJournal() || decisions.isBacklogged() || !earlierReceipts.areNamed() -> {}
+            case Message.Join join -> {
+                closingTerms.onJoin(join);
+                admissions.consider(join).ifPresent(assignments::resend);
+            }
+            case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
+            case Message.Stuck report -> stuck.onReport(report);
+            case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
+            case Message.Died report -> hungCalls.onDied(report);
+            case Message.TimedOut report -> onTimedOut(report);
+            case Message.Assignment _,
+                    Message.Unchanged _,
+                    Message.Evicted _,
+                    Message.Handover _,
+                    Message.Trial _,
+                    Message.ExpectMarker _,
+                    Message.Challenge _,
+                    Message.LostRuns _,
+                    Message.DetachSavepoint _,
+                    Message.Quit _,
+                    Message.Unfit _ -> {}
+        }
+    }
+
+    @Override
+    public void onRequest(Request request, Consumer<Response> reply) {
+        switch (request) {
+            case Request.Locate(String stage, byte[] key) -> reply.accept(overview.locate(stage, key));
+            case Request.OfSavepoints _
+            when decisions.isBacklogged() ->
+                reply.accept(new Response.Declined("the leading controller " + decisions.delay()));
+            case Request.OfSavepoints ofSavepoints -> {
+                Response saves = savepoints.serve(ofSavepoints);
+                decisions.whenConfirmed(() -> reply.accept(saves));
+            }
+            case Request.Describe _ -> replies.describe(reply);
+            case Request.Preview(Command command) -> reply.accept(new Response.Decided(planning.preview(command)));
+            case Request.Observe(long lastMillis) -> replies.observe(lastMillis, reply);
+            case Request.Order order ->
+                planning.take(order, verdict -> replies.whenDurable(new Response.Decided(verdict), reply));
+            case Request.ApplyRemedy remedy ->
+                remedies.serve(remedy, answer -> replies.whenDurable(new Response.Remedied(answer), reply));
+            case Request.OfSource _,
+                    Request.BeforeMove _,
+                    Request.Read _,
+                    Request.Cut _,
+                    Request.Resume _,
+                    Request.CopyParts _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
+        }
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+        detector.onDisconnect(peer);
+        closingTerms.onDisconnect(peer);
+    }
+
+    private void onHeartbeat(Message.Heartbeat heartbeat) {
+        Term term = heartbeat.term();
+        Optional<Member> member = memberOf(term, heartbeat.nonce());
+        if (member.isEmpty()) {
+            // A term that this leader has never heard of is an earlier job's or a later leader's.
+            evict(heartbeat.address(), heartbeat.nonce());
+        } else if (heartbeat.version() <= state.version() && roster.accept(member.get(), heartbeat)) {
+            Report report = heartbeat.report();
+            for (Checkpoint checkpoint : report.restatement().checkpoints()) {
+                if (state.findTenure(checkpoint.epoch())
+                        .filter(tenure -> !tenure.standsAlone())
+                        .isPresent()) {
+                    decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
+                }
+            }
+            Fallbacks.log(context, report);
+            lostTails.onReport(report);
+            report.released().forEach(this::close);
+            audit.onCheck(report.store());
+            repeats.onReport(report);
+            report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
+            assignments.acknowledge(member.get(), heartbeat.version());
+        }
+    }
+
+    /** The worker exits when it is evicted, and by then what it has reported must be durable. */
+    private void onTimedOut(Message.TimedOut report) {
+        memberOf(report.term(), report.nonce())
+                .filter(member -> roster.isAlive(member.term()))
+                .ifPresent(member -> {
+                    hungCalls.onTimedOut(member, report);
+                    fence(member, "its engine's thread has not come back within call-timeout");
+                });
+        // With no journal it is not fenced, since its memory may be the only copy of its state.
+        if (hasJournal()) {
+            evict(report.address(), report.nonce());
+        }
+    }
+
+    private Optional<Member> memberOf(Term term, long nonce) {
+        return state.findMember(term).filter(member -> member.admission().nonce() == nonce);
+    }
+
+    private void evict(Address worker, long nonce) {
+        if (!decisions.isBacklogged()) {
+            decisions.whenConfirmed(() -> context.exchange().send(worker, new Message.Evicted(nonce)));
+        }
+    }
+
+    private boolean hasJournal() {
+        return journal.isUsable() && !journalReplacer.isUnderWay();
+    }
+
+    private void endWithoutFence(Member member) {
+        closingTerms.forget(member.term());
+        decisions.decide(new ControlEvent.TermEnded(member.term(), 0));
+        roster.forget(member.term());
+    }
+
+    private void fence(Member member, String why) {
+        if (!hasJournal()) {
+            return;
+        }
+        LOG.info("Fencing {} ({}): {}", member.id(), member.term(), why);
+        RecoveryPoint from = roster.giveUpOn(member);
+        long commits = roster.reportOf(member.term())
+                .map(report -> report.counters().commits())
+                .orElse(0L);
+        // If the admission never counts, a later leader gives the same number and journal to another producer id, and
+        // this one would publish that term's outputs a second time.
+        Runnable close = () -> state.findMember(member.term())
+                .ifPresent(_ -> closingTerms.close(
+                        member,
+                        from,
+                        new TermCloser.LastHeard(commits, roster.isSeenGone(member.term())),
+                        (closings, fenceOffset) -> end(member, closings, fenceOffset)));
+        earlierReceipts.whenNamed(() -> decisions.whenDurable(close));
+    }
+
+    private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
+        boolean heldNothing = state.isDismissed(state.member(member.term()));
+        for (Checkpoint closing : closings) {
+            if (close(closing)) {
+                LOG.info(
+                        "{} {} is closed at offset {} by the fence of {}",
+                        closing.range(),
+                        closing.epoch(),
+                        closing.offset(),
+                        member.id());
+            }
+        }
+        decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
+        roster.forget(member.term());
+        LOG.info("Term {} of {} has ended", member.term(), member.id());
+        // A shrink ends hundreds of terms that leave nothing to see to, and each pass walks the whole fleet.
+        if (!heldNothing) {
+            reconcile();
+        }
+    }
+
+    /** Returns whether it was open. */
+    private boolean close(Checkpoint closing) {
+        boolean open = state.isOpen(closing.epoch());
+        if (open) {
+            decisions.decide(new ControlEvent.Closed(closing));
+        }
+        return open;
+    }
+
+    private void tick() {
+        assignments.tick();
+        detector.tick();
+        challenges.tick();
+        replies.tick();
+        closingTerms.tick();
+        remedies.tick();
+        earlierReceipts.tick();
+        lostTails.tick();
+        if (hasJournal()) {
+            unusedJournals.tick();
+        }
+        tableWaits.tick();
+        reconcile();
+        context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
+    }
+
+    private void reconcile() {
+        for (EpochState tenure : List.copyOf(state.tenures())) {
+            if (!tenure.isClosed() && state.hasEnded(tenure.owner())) {
+                closeNeverBegun(tenure);
+            } else if (tenure.isClosed() && !state.isBuiltOn(tenure) && !isUsefulSource(tenure)) {
+                decisions.decide(new ControlEvent.Retired(tenure.epoch()));
+            }
+        }
+        planning.tick();
+    }
+
+    /** Its term's journal never mentioned it, so it ends where it would have begun. */
+    private void closeNeverBegun(EpochState tenure) {
+        List<Checkpoint> closings = tenure.predecessors().stream()
+                .flatMap(epoch -> state.tenure(epoch).closing().stream())
+                .toList();
+        if (closings.size() == tenure.predecessors().size()) {
+            context.ports().witness().saw(CoverageMark.EPOCH_NEVER_BEGUN);
+            close(state.layout().startOf(tenure.epoch(), tenure.range(), closings));
+        }
+    }
+
+    private boolean isUsefulSource(EpochState closed) {
+        return !state.hasEnded(closed.owner())
+                && state.overlapping(closed.range())
+                        .anyMatch(tenure -> tenure.isCurrent() && !roster.hasLanded(tenure));
+    }
+}

@@ -1,0 +1,292 @@
+package dev.tidewater.engine.controller.log;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.LateCopy;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+import java.util.Optional;
+
+/** One decision. */
+public sealed interface ControlEvent {
+    /** The job begins, at these input offsets. */
+    @Case(1)
+    record Created(@Field(1) JobTopology layout, @Field(2) List<Long> startOffsets) implements ControlEvent {}
+
+    /** The job begins instead with these closed epochs, which are the parts of a savepoint. */
+    @Case(2)
+    record Restored(
+            @Field(1) JobTopology layout,
+            @Field(2) List<Checkpoint> starts,
+            @Field(3) SchemaHistory provenance) implements ControlEvent {}
+
+    /** Newer code writes one more topic. */
+    @Case(3)
+    record OutputAdded(@Field(1) JobTopology.Topic topic) implements ControlEvent {}
+
+    /** An output has been found to have more partitions, or an operator has adopted them. */
+    @Case(40)
+    record OutputChanged(@Field(1) JobTopology.Topic topic) implements ControlEvent {}
+
+    /** What is known about the topic that the stage with this number reads has changed. */
+    @Case(30)
+    record InputChanged(@Field(1) int stage, @Field(2) InputState state) implements ControlEvent {}
+
+    /** A term begins, as a spare. */
+    @Case(4)
+    record Admitted(
+            @Field(1) Admission admission,
+            @Field(2) Code code,
+            @Field(value = 71, optional = true) long timeoutMillis) implements ControlEvent {}
+
+    /** The one step: every moved range has its new owner and epoch. */
+    @Case(5)
+    record Planned(
+            @Field(1) Plan plan,
+            @Field(2) List<Term> activated,
+            @Field(3) List<Term> released,
+            @Field(4) List<Move> moves)
+            implements ControlEvent {}
+
+    /** An epoch's checkpoint is in its term's journal, so it no longer rests on its predecessors'. */
+    @Case(6)
+    record Adopted(@Field(1) Epoch epoch) implements ControlEvent {}
+
+    /** An epoch has its last checkpoint, and its outputs are published. */
+    @Case(7)
+    record Closed(@Field(1) Checkpoint closing) implements ControlEvent {}
+
+    /** A term is fenced at this journal offset. Each epoch that it had begun has been logged as closed. */
+    @Case(8)
+    record TermEnded(@Field(1) Term term, @Field(2) long fenceOffset) implements ControlEvent {}
+
+    /** Nobody needs a closed epoch any more. */
+    @Case(9)
+    record Retired(@Field(1) Epoch epoch) implements ControlEvent {}
+
+    /** Closing this term will start here or later, so its journal may be trimmed to here. */
+    @Case(10)
+    record Advanced(@Field(1) Term term, @Field(2) RecoveryPoint point) implements ControlEvent {}
+
+    /** A journal partition that no term has used holds only probes before this offset, so it may be trimmed to there. */
+    @Case(142)
+    record ProbesPassed(@Field(1) int journal, @Field(2) long offset) implements ControlEvent {}
+
+    /** A plan is over. This is only for the record. */
+    @Case(11)
+    record Concluded(@Field(1) PastPlan plan) implements ControlEvent {}
+
+    /** An operator has confirmed a remedy. It stands until it is spent. */
+    @Case(17)
+    record RemedyApplied(@Field(1) AppliedRemedy applied) implements ControlEvent {}
+
+    /** The remedy with this nonce has had its whole effect. */
+    @Case(18)
+    record RemedySpent(@Field(1) long nonce) implements ControlEvent {}
+
+    /** A worker has given up on a call, which is not to be made again. */
+    @Case(31)
+    record CallHung(@Field(1) HungCall call) implements ControlEvent {}
+
+    /**
+     * The calls that hung here are forgotten, because the job is past them or an operator wants them tried again.
+     *
+     * @param retried if so, their {@linkplain HungCall#remainder remainder} stands
+     */
+    @Case(32)
+    record HangCleared(
+            @Field(1) CallSite site,
+            @Field(value = 141, optional = true) boolean retried) implements ControlEvent {
+        public HangCleared(CallSite site) {
+            this(site, false);
+        }
+    }
+
+    /** The job's store is the one that has this marker, or a later one. */
+    @Case(25)
+    record StoreMarked(@Field(1) StoreMarker marker) implements ControlEvent {}
+
+    /** The journal is the topic with this id, and no term has been in it yet. */
+    @Case(26)
+    record JournalChosen(@Field(1) TopicId topic) implements ControlEvent {}
+
+    /** An operator has settled a doubt about a term's outputs. The term is to be fenced, and its finisher goes by this. */
+    @Case(22)
+    record OutputResumed(@Field(1) Term term, @Field(2) Resumption resumption) implements ControlEvent {}
+
+    /** A step of the one savepoint that is under way; see {@link LoggedSavepoint}. */
+    sealed interface OfSavepoint extends ControlEvent {}
+
+    @Case(12)
+    record SaveBegun(
+            @Field(1) SavepointId id,
+            @Field(2) String label,
+            @Field(3) long millis) implements OfSavepoint {}
+
+    @Case(13)
+    record SaveCut(@Field(1) int writers, @Field(2) List<Checkpoint> parts) implements OfSavepoint {}
+
+    @Case(14)
+    record PartsSaved(@Field(1) List<Checkpoint> copies) implements OfSavepoint {}
+
+    @Case(15)
+    record SaveEnded(
+            @Field(1) Optional<String> failure,
+            @Field(value = 53, optional = true) boolean leavesTombstone) implements OfSavepoint {
+        public SaveEnded(Optional<String> failure) {
+            this(failure, true);
+        }
+    }
+
+    /** The job is to stop at a savepoint, or has come a step further in that. The savepoint's failure undoes it, unless it is final. */
+    @Case(70)
+    record StopChanged(@Field(1) Stop stop) implements ControlEvent {}
+
+    /** A step in holding Kafka to what it has acknowledged; see {@link LoggedTails}. */
+    sealed interface OfTails extends ControlEvent {}
+
+    /**
+     * A term ends, and leaves these to be watched.
+     *
+     * @param unsurveyed outputs whose receipts went with a journal, so that a leader must make one for each end
+     * @param surveyed those of them for which that is done
+     */
+    @Case(33)
+    record TailsLeft(
+            @Field(1) List<Receipt> receipts,
+            @Field(2) List<LoggedTails.Unchecked> unchecked,
+            @Field(90) List<Partition> unsurveyed,
+            @Field(91) List<Partition> surveyed,
+            @Field(155) List<LateEnds> late,
+            @Field(156) List<Term> noLongerLate,
+            @Field(value = 157, optional = true) boolean receiptsAreNamed)
+            implements OfTails {
+        public TailsLeft(
+                List<Receipt> receipts,
+                List<LoggedTails.Unchecked> unchecked,
+                List<Partition> unsurveyed,
+                List<Partition> surveyed) {
+            this(receipts, unchecked, unsurveyed, surveyed, List.of(), List.of(), false);
+        }
+
+        public static TailsLeft ofNoLongerLate(Term term) {
+            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(term), false);
+        }
+
+        public static TailsLeft ofNamedReceipts() {
+            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), true);
+        }
+
+        public TailsLeft(List<Receipt> receipts, List<LoggedTails.Unchecked> unchecked) {
+            this(receipts, unchecked, List.of(), List.of());
+        }
+    }
+
+    @Case(34)
+    record ReceiptSuperseded(
+            @Field(1) Receipt receipt, @Field(2) Optional<Receipt> renewed) implements OfTails {}
+
+    @Case(35)
+    record OutputLost(@Field(1) Receipt receipt) implements OfTails {}
+
+    @Case(36)
+    record CommitsLost(@Field(1) LoggedTails.LostCommits loss) implements OfTails {}
+
+    @Case(37)
+    record EndChecked(@Field(1) LoggedTails.Unchecked end) implements OfTails {}
+
+    /**
+     * An operator has accepted every loss that is logged.
+     *
+     * @param inDoubt terms that may end although not every output has answered for them
+     */
+    @Case(38)
+    record LossesAccepted(@Field(83) List<Term> inDoubt) implements OfTails {}
+
+    /** A step in the watch for late copies; see {@link LateCopies}. */
+    sealed interface OfRepeats extends ControlEvent {}
+
+    /** Requests of a term or of its finishers may still bring these. */
+    @Case(95)
+    record CopiesAwaited(@Field(1) List<LateCopy> copies) implements OfRepeats {}
+
+    @Case(96)
+    record CopiesExpired(@Field(1) List<LateCopy> copies) implements OfRepeats {}
+
+    @Case(97)
+    record RepeatFound(@Field(1) LateCopy.Repeat repeat) implements OfRepeats {}
+
+    /** An operator has seen every repeat that is logged. */
+    @Case(98)
+    record RepeatsAccepted() implements OfRepeats {}
+
+    /** An open epoch can go back to this checkpoint, which has no spans, if its journal and its owner are both lost. */
+    @Case(39)
+    record FallbackMoved(@Field(1) Checkpoint fallback) implements ControlEvent {}
+
+    /** The job does not exist yet, but runs are about to be uploaded for it. Whoever creates it takes this instance, and so collects them. */
+    @Case(53)
+    record InstanceChosen(@Field(1) String instance) implements ControlEvent {}
+
+    /** Everything, so that the log before it can be trimmed. */
+    @Case(16)
+    record Restated(
+            @Field(1) long version,
+            @Field(2) Optional<JobTopology> layout,
+            @Field(3) Plan plan,
+            @Field(4) long nextTerm,
+            @Field(5) long nextEpoch,
+            @Field(6) List<Member> members,
+            @Field(7) List<EpochState> tenures,
+            @Field(8) List<Long> journalEnds,
+            @Field(9) List<PastPlan> history,
+            @Field(10) SchemaHistory provenance,
+            @Field(11) List<LoggedSavepoint> savings,
+            @Field(12) LoggedRemedies remedies,
+            @Field(15) Optional<StoreMarker> storeMarker,
+            @Field(16) TopicId journalId,
+            @Field(17) List<HungCall> hungCalls,
+            @Field(33) Optional<LoggedTails.Restated> tails,
+            @Field(34) List<Checkpoint> fallbacks,
+            @Field(70) Optional<Stop> stop,
+            @Field(53) Optional<String> chosenInstance,
+            @Field(95) Optional<LoggedRepeats> repeats)
+            implements ControlEvent {}
+
+    /**
+     * @param sizedMillis when the number of wanted workers last changed
+     * @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat
+     */
+    record Plan(
+            @Field(1) long number,
+            @Field(2) String reason,
+            @Field(3) long startedMillis,
+            @Field(4) int wantedWorkers,
+            @Field(5) long sizedMillis,
+            @Field(6) long order) {}
+
+    /** A new epoch, which succeeds the current epochs that its range overlaps. */
+    record Move(
+            @Field(1) Epoch epoch,
+            @Field(2) Range range,
+            @Field(3) Term owner) {}
+}

@@ -1,0 +1,45 @@
+package dev.tidewater.engine.controller.log;
+
+import dev.tidewater.engine.journal.Addressed;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.WireFormat;
+import java.util.List;
+import java.util.Map;
+
+/** One record of the control log. */
+public sealed interface ControlRecord {
+    /** Version 6 has the same layout. But a controller of that version would skip a job's stop, and so let the job go on. */
+    WireFormat<ControlRecord> FORMAT =
+            new WireFormat<>(ControlRecord.class, 7, Map.of(6, WireFormat.Upgrade.UNCHANGED));
+
+    /** Fences every earlier leader. Its offset is the generation of the records that may follow. */
+    @Case(1)
+    record Claim(@Field(1) Address controller) implements ControlRecord {}
+
+    /**
+     * Counts if it has the latest claim's generation and the next number. With no events, it is a sign of life.
+     *
+     * @param alone whether the leader hears no worker
+     * @param unreached a few partitions that failovers wait for, and that the leader does not get through to
+     */
+    @Case(2)
+    record Batch(
+            @Field(1) long generation,
+            @Field(2) long number,
+            @Field(3) List<ControlEvent> events,
+            @Field(value = 33, optional = true) long address,
+            @Field(value = 72, optional = true) boolean alone,
+            @Field(90) List<Partition> unreached)
+            implements ControlRecord, Addressed {
+        public Batch(long generation, long number, List<ControlEvent> events) {
+            this(generation, number, events, 0, false, List.of());
+        }
+    }
+
+    /** Means nothing. A standby appends it to learn whether the log would have taken a leader's record. */
+    @Case(3)
+    record Probe() implements ControlRecord {}
+}

@@ -1,0 +1,497 @@
+package dev.tidewater.engine.controller.log;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.Code;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What the control log says: the same on every controller that has read as far. */
+public final class ControlState {
+    /** Owns the closed epochs that a job starts from. */
+    private static final Term NOBODY = new Term(0);
+
+    private static final int PLANS_KEPT = 50;
+    private static final int SKIPPED_NUMBERS = 1_000_000;
+
+    // Terms and epochs begin in the order of their numbers, so these two are sorted.
+    private final Map<Term, Member> members = new LinkedHashMap<>();
+    private final Map<Epoch, EpochState> tenures = new LinkedHashMap<>();
+    private final Map<Epoch, Checkpoint> fallbacks = new LinkedHashMap<>();
+    private final SchemaIndex schemas = new SchemaIndex();
+    private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
+    private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
+    private final List<Long> journalEnds = new ArrayList<>();
+    private final List<PastPlan> history = new ArrayList<>();
+    private final List<LoggedSavepoint> savings = new ArrayList<>();
+    private final List<HungCall> hungCalls = new ArrayList<>();
+    private SchemaHistory provenance = SchemaHistory.NONE;
+    private LoggedRemedies remedies = LoggedRemedies.NONE;
+    private LoggedTails tails = new LoggedTails();
+    private final LateCopies repeats = new LateCopies();
+    private long version;
+    private Optional<JobTopology> layout = Optional.empty();
+    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
+    private Optional<StoreMarker> storeMarker = Optional.empty();
+    private Optional<Stop> stop = Optional.empty();
+    private Optional<String> chosenInstance = Optional.empty();
+    private TopicId journalId = TopicId.UNKNOWN;
+    private long nextTerm = 1;
+    private long nextEpoch = 1;
+
+    void apply(ControlEvent event) {
+        version++;
+        switch (event) {
+            case ControlEvent.Created created -> create(created);
+            case ControlEvent.Restored restored -> {
+                layout = Optional.of(restored.layout());
+                setProvenance(restored.provenance());
+                restored.starts().forEach(this::startFrom);
+            }
+            case ControlEvent.OutputAdded(JobTopology.Topic topic) -> layout = Optional.of(layout().with(topic));
+            case ControlEvent.OutputChanged(JobTopology.Topic topic) ->
+                layout = Optional.of(layout().withChanged(topic));
+            case ControlEvent.InstanceChosen(String instance) -> chosenInstance = Optional.of(instance);
+            case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
+            case ControlEvent.JournalChosen(TopicId topic) -> {
+                journalId = topic;
+                journalEnds.clear();
+            }
+            case ControlEvent.InputChanged(int stage, InputState input) ->
+                layout = Optional.of(layout().with(stage, input));
+            case ControlEvent.OfSavepoint step -> {
+                LoggedSavepoint.apply(step, savings);
+                stop = stop.filter(it -> !savings.getLast().undoes(it));
+            }
+            case ControlEvent.OfTails step -> tails.apply(step);
+            case ControlEvent.OfRepeats step -> repeats.apply(step);
+            case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
+            case ControlEvent.Admitted(Admission admission, Code code, long timeoutMillis) -> {
+                add(new Member(
+                        admission,
+                        code,
+                        Role.SPARE,
+                        new RecoveryPoint(1, admission.startOffset()),
+                        List.of(),
+                        timeoutMillis));
+                nextTerm = admission.term().number() + 1;
+                includeJournal(admission.journal());
+            }
+            case ControlEvent.ProbesPassed(int journal, long offset) -> {
+                includeJournal(journal);
+                journalEnds.set(journal, offset);
+            }
+            case ControlEvent.Planned planned -> {
+                plan = planned.plan();
+                for (Term term : planned.activated()) {
+                    setRole(term, Role.ACTIVE);
+                    setProvenance(provenance.with(member(term).code()));
+                }
+                planned.released().forEach(term -> setRole(term, Role.LEAVING));
+                move(planned.moves());
+            }
+            case ControlEvent.Adopted(Epoch epoch) -> {
+                put(tenure(epoch).asAdopted());
+                dropNeedlessFallbacksAround(epoch);
+            }
+            case ControlEvent.Closed(Checkpoint closing) -> {
+                put(tenure(closing.epoch()).closedAt(closing));
+                dropNeedlessFallbacksAround(closing.epoch());
+            }
+            case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
+            case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
+                journalEnds.set(member(term).admission().journal(), fenceOffset);
+                remove(member(term));
+                tails.onTermEnded(term);
+            }
+            case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
+            case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
+                members.put(term, member(term).advancedTo(point));
+            case ControlEvent.OutputResumed resumed ->
+                members.put(resumed.term(), member(resumed.term()).with(resumed.resumption()));
+            case ControlEvent.Concluded(PastPlan past) -> {
+                history.add(past);
+                history.subList(0, Math.max(0, history.size() - PLANS_KEPT)).clear();
+            }
+            case ControlEvent.RemedyApplied(AppliedRemedy applied) -> remedies = remedies.with(applied);
+            case ControlEvent.RemedySpent(long nonce) -> remedies = remedies.withSpent(nonce);
+            case ControlEvent.CallHung(HungCall call) -> hungCalls.add(call);
+            case ControlEvent.HangCleared(CallSite site, boolean retried) -> clearHang(site, retried);
+            case ControlEvent.Restated restated -> restore(restated);
+        }
+    }
+
+    private void dropNeedlessFallbacksAround(Epoch epoch) {
+        Stream.concat(Stream.of(epoch), tenure(epoch).predecessors().stream())
+                .filter(it -> findTenure(it)
+                        .filter(tenure -> !tenure.isClosed() || needsTheJournal(tenure))
+                        .isEmpty())
+                .forEach(fallbacks::remove);
+    }
+
+    private void includeJournal(int journal) {
+        while (journalEnds.size() <= journal) {
+            journalEnds.add(0L);
+        }
+    }
+
+    private void clearHang(CallSite site, boolean retried) {
+        List<HungCall> remainder = hungCalls.stream()
+                .filter(call -> retried && call.site().equals(site))
+                .flatMap(call -> call.remainder().stream())
+                .distinct()
+                .toList();
+        hungCalls.removeIf(call -> call.site().equals(site));
+        hungCalls.addAll(remainder);
+    }
+
+    /** A state of its own, which no log is behind yet. */
+    public static ControlState recoveredFrom(ControlEvent.Restated copy) {
+        ControlState state = new ControlState();
+        state.restore(copy);
+        return state;
+    }
+
+    /** For a recovered state. Decisions that were lost may have used the next numbers. */
+    public void skipNumbers() {
+        version += SKIPPED_NUMBERS;
+        nextTerm += SKIPPED_NUMBERS;
+        nextEpoch += SKIPPED_NUMBERS;
+    }
+
+    public ControlEvent.Restated restate() {
+        return new ControlEvent.Restated(
+                version + 1,
+                layout,
+                plan,
+                nextTerm,
+                nextEpoch,
+                List.copyOf(members.values()),
+                List.copyOf(tenures.values()),
+                List.copyOf(journalEnds),
+                List.copyOf(history),
+                provenance,
+                List.copyOf(savings),
+                remedies,
+                storeMarker,
+                journalId,
+                List.copyOf(hungCalls),
+                Optional.of(tails.restate()),
+                List.copyOf(fallbacks.values()),
+                stop,
+                chosenInstance,
+                Optional.of(repeats.restate()));
+    }
+
+    /** Counts events, across all leaders. */
+    public long version() {
+        return version;
+    }
+
+    public Optional<String> chosenInstance() {
+        return chosenInstance;
+    }
+
+    public boolean isCreated() {
+        return layout.isPresent();
+    }
+
+    public JobTopology layout() {
+        return layout.orElseThrow();
+    }
+
+    /** Empty only until the first has been written, and no worker is admitted before that. */
+    public Optional<StoreMarker> storeMarker() {
+        return storeMarker;
+    }
+
+    /** Every journal offset in this state is one of this topic. */
+    public TopicId journalId() {
+        return journalId;
+    }
+
+    public ControlEvent.Plan plan() {
+        return plan;
+    }
+
+    /** Oldest first. */
+    public List<PastPlan> history() {
+        return history;
+    }
+
+    public LoggedRemedies remedies() {
+        return remedies;
+    }
+
+    /** Oldest first. */
+    public List<HungCall> hungCalls() {
+        return hungCalls;
+    }
+
+    /** Of open epochs, and of closed ones that {@linkplain #needsTheJournal need the journal}. */
+    public Collection<Checkpoint> fallbacks() {
+        return fallbacks.values();
+    }
+
+    public Optional<Checkpoint> fallbackOf(Epoch epoch) {
+        return Optional.ofNullable(fallbacks.get(epoch));
+    }
+
+    public LateCopies repeats() {
+        return repeats;
+    }
+
+    public LoggedTails tails() {
+        return tails;
+    }
+
+    public SchemaHistory provenance() {
+        return provenance;
+    }
+
+    /** Whether newer code has been at work, which writes what this worker cannot read. */
+    public boolean isOutdated(Member member) {
+        return schemas.isOutdated(member.term());
+    }
+
+    /** One member for each schema that any has, oldest first. */
+    public Stream<Member> oneOfEachSchema() {
+        return schemas.oldestOfEach().map(this::member);
+    }
+
+    /** The latest, oldest first. */
+    public List<LoggedSavepoint> savings() {
+        return savings;
+    }
+
+    public Optional<LoggedSavepoint> savingUnderWay() {
+        return savings.stream().filter(LoggedSavepoint::isUnderWay).findFirst();
+    }
+
+    public Optional<LoggedSavepoint> savingUnderWay(SavepointId id) {
+        return savingUnderWay().filter(saving -> saving.id().equals(id));
+    }
+
+    public Optional<Stop> stop() {
+        return stop;
+    }
+
+    public Optional<Stop> stopAt(SavepointId id) {
+        return stop.filter(it -> it.savepoint().equals(id));
+    }
+
+    public Term nextTerm() {
+        return new Term(nextTerm);
+    }
+
+    public long nextEpoch() {
+        return nextEpoch;
+    }
+
+    public boolean hasEnded(Term term) {
+        return term.number() < nextTerm && !members.containsKey(term);
+    }
+
+    /** For each journal partition ever used, where the last term to end there was fenced. */
+    public List<Long> journalEnds() {
+        return journalEnds;
+    }
+
+    public Collection<Member> members() {
+        return members.values();
+    }
+
+    public Optional<Member> findMember(Term term) {
+        return Optional.ofNullable(members.get(term));
+    }
+
+    public Member member(Term term) {
+        return findMember(term).orElseThrow();
+    }
+
+    /** A released worker may go when it holds nothing. It is never called back after that. */
+    public boolean isDismissed(Member member) {
+        return member.role() == Role.LEAVING && !byOwner.containsKey(member.term());
+    }
+
+    /** Oldest first. */
+    public Collection<EpochState> tenures() {
+        return tenures.values();
+    }
+
+    public Optional<EpochState> findTenure(Epoch epoch) {
+        return Optional.ofNullable(tenures.get(epoch));
+    }
+
+    public EpochState tenure(Epoch epoch) {
+        return findTenure(epoch).orElseThrow();
+    }
+
+    public Stream<EpochState> tenuresOf(Term owner) {
+        return byOwner.getOrDefault(owner, Set.of()).stream().map(this::tenure);
+    }
+
+    /** Oldest first. */
+    public Stream<EpochState> overlapping(Range range) {
+        return byPartition.getOrDefault(range.partition(), Set.of()).stream()
+                .map(this::tenure)
+                .filter(tenure -> tenure.range().overlaps(range));
+    }
+
+    /** The epochs that hold these keys now, oldest first. */
+    public Stream<EpochState> currentIn(Range range) {
+        return overlapping(range).filter(EpochState::isCurrent);
+    }
+
+    public List<Term> ownersOf(Range range) {
+        return currentIn(range).map(EpochState::owner).toList();
+    }
+
+    /** Whether no later epoch has been given its keys. */
+    public boolean isCurrent(Epoch epoch) {
+        return findTenure(epoch).filter(EpochState::isCurrent).isPresent();
+    }
+
+    /** Whether its owner may still commit it. */
+    public boolean isOpen(Epoch epoch) {
+        return findTenure(epoch).filter(tenure -> !tenure.isClosed()).isPresent();
+    }
+
+    /** Whether a closed epoch's checkpoint is still the only way to find some of its keys' state. */
+    public boolean isBuiltOn(EpochState closed) {
+        return closed.isCurrent()
+                || closed.successors().stream()
+                        .anyMatch(epoch -> findTenure(epoch)
+                                .filter(next -> !next.standsAlone())
+                                .isPresent());
+    }
+
+    /** Whether an epoch is closed, and some of its keys' state can still be found only through its spans. */
+    public boolean needsTheJournal(EpochState tenure) {
+        return tenure.closing().filter(closing -> !closing.spans().isEmpty()).isPresent() && isBuiltOn(tenure);
+    }
+
+    private void create(ControlEvent.Created created) {
+        layout = Optional.of(created.layout());
+        for (int partition = 0; partition < created.startOffsets().size(); partition++) {
+            startFrom(Checkpoint.empty(
+                    new Epoch(nextEpoch),
+                    Range.whole(partition),
+                    created.startOffsets().get(partition)));
+        }
+    }
+
+    private void startFrom(Checkpoint start) {
+        put(new EpochState(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
+        nextEpoch = start.epoch().number() + 1;
+    }
+
+    private void move(List<ControlEvent.Move> moves) {
+        List<EpochState> begun = moves.stream()
+                .map(move -> new EpochState(
+                        move.epoch(),
+                        move.range(),
+                        move.owner(),
+                        currentIn(move.range()).map(EpochState::epoch).toList(),
+                        List.of(),
+                        false,
+                        Optional.empty()))
+                .toList();
+        for (EpochState tenure : begun) {
+            tenure.predecessors().forEach(epoch -> put(tenure(epoch).succeededBy(tenure.epoch())));
+            put(tenure);
+            nextEpoch = tenure.epoch().number() + 1;
+        }
+    }
+
+    private void setProvenance(SchemaHistory next) {
+        if (!next.writers().equals(provenance.writers())) {
+            schemas.setWriters(next.writers());
+        }
+        provenance = next;
+    }
+
+    private void add(Member member) {
+        members.put(member.term(), member);
+        schemas.add(member);
+    }
+
+    private void remove(Member member) {
+        members.remove(member.term());
+        schemas.remove(member);
+    }
+
+    private void setRole(Term term, Role role) {
+        members.put(term, member(term).withRole(role));
+    }
+
+    private void put(EpochState tenure) {
+        tenures.put(tenure.epoch(), tenure);
+        byPartition
+                .computeIfAbsent(tenure.range().partition(), partition -> new TreeSet<>())
+                .add(tenure.epoch());
+        byOwner.computeIfAbsent(tenure.owner(), owner -> new TreeSet<>()).add(tenure.epoch());
+    }
+
+    private void remove(EpochState tenure) {
+        tenures.remove(tenure.epoch());
+        fallbacks.remove(tenure.epoch());
+        Objects.requireNonNull(byPartition.get(tenure.range().partition())).remove(tenure.epoch());
+        byOwner.computeIfPresent(
+                tenure.owner(), (owner, epochs) -> epochs.remove(tenure.epoch()) && epochs.isEmpty() ? null : epochs);
+    }
+
+    private void restore(ControlEvent.Restated restated) {
+        version = restated.version();
+        layout = restated.layout();
+        plan = restated.plan();
+        journalId = restated.journalId();
+        storeMarker = restated.storeMarker();
+        nextTerm = restated.nextTerm();
+        nextEpoch = restated.nextEpoch();
+        List.copyOf(members.values()).forEach(this::remove);
+        restated.members().forEach(this::add);
+        List.copyOf(tenures.values()).forEach(this::remove);
+        restated.tenures().forEach(this::put);
+        history.clear();
+        history.addAll(restated.history());
+        journalEnds.clear();
+        journalEnds.addAll(restated.journalEnds());
+        setProvenance(restated.provenance());
+        remedies = restated.remedies();
+        stop = restated.stop();
+        fallbacks.clear();
+        restated.fallbacks().forEach(fallback -> fallbacks.put(fallback.epoch(), fallback));
+        tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
+        repeats.restore(restated.repeats().orElse(LoggedRepeats.NONE));
+        chosenInstance = restated.chosenInstance();
+        savings.clear();
+        savings.addAll(restated.savings());
+        hungCalls.clear();
+        hungCalls.addAll(restated.hungCalls());
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tidewater.engine.controller.log;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An open term.
+ *
+ * @param resumptions oldest first
+ * @param timeoutMillis the worker's own failure timeout, or 0 if it did not say
+ */
+public record Member(
+        @Field(1) Admission admission,
+        @Field(2) Code code,
+        @Field(3) JobStatus.Role role,
+        @Field(4) RecoveryPoint recoveryPoint,
+        @Field(5) List<Resumption> resumptions,
+        @Field(value = 71, optional = true) long timeoutMillis) {
+    public Term term() {
+        return admission.term();
+    }
+
+    public Address address() {
+        return admission.info().address();
+    }
+
+    public String id() {
+        return admission.info().id();
+    }
+
+    Member withRole(JobStatus.Role newRole) {
+        return new Member(admission, code, newRole, recoveryPoint, resumptions, timeoutMillis);
+    }
+
+    Member advancedTo(RecoveryPoint point) {
+        return new Member(admission, code, role, point, resumptions, timeoutMillis);
+    }
+
+    Member with(Resumption resumption) {
+        return new Member(
+                admission,
+                code,
+                role,
+                recoveryPoint,
+                Stream.concat(resumptions.stream(), Stream.of(resumption)).toList(),
+                timeoutMillis);
+    }
+}

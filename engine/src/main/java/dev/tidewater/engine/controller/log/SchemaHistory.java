@@ -1,0 +1,101 @@
+package dev.tidewater.engine.controller.log;
+
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.CodecPrint;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.EarlierRelease;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Trust;
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Where a job's state comes from.
+ *
+ * @param origin the savepoint that the job was started from
+ * @param writers all the schemas that have been at work, oldest first. None is ever dropped, since no key need have been
+ *     written since.
+ * @param latestBuild that of the last worker to be put to work
+ * @param vouchers what operators have said of each build that has been at work, so that a restart need not say it again
+ * @param earlierBuild the one that was at work when the job left a release that noted no undeclared state
+ */
+public record SchemaHistory(
+        @Field(1) Optional<SavepointId> origin,
+        @Field(2) List<JobSchema> writers,
+        @Field(3) Optional<String> latestBuild,
+        @Field(109) List<Voucher> vouchers,
+        @Field(110) Optional<String> earlierBuild) {
+    static final SchemaHistory NONE = new SchemaHistory(Optional.empty(), List.of(), Optional.empty());
+
+    /** @param name see {@link JobSchema#sameFields} */
+    public record Voucher(@Field(1) String build, @Field(2) String name) {}
+
+    public SchemaHistory(Optional<SavepointId> origin, List<JobSchema> writers, Optional<String> latestBuild) {
+        this(origin, writers, latestBuild, List.of(), Optional.empty());
+    }
+
+    public SchemaHistory with(Code code) {
+        return new SchemaHistory(
+                origin,
+                isKnownButForPrints(code)
+                        ? writers
+                        : Stream.concat(writers.stream(), Stream.of(code.schema()))
+                                .distinct()
+                                .toList(),
+                Optional.of(code.build()),
+                Stream.concat(
+                                vouchers.stream(),
+                                code.schema().sameFields().stream().map(name -> new Voucher(code.build(), name)))
+                        .distinct()
+                        .toList(),
+                buildOfEarlierRelease());
+    }
+
+    /** Why some code must not be given keys that others have had, if it must not. */
+    public Optional<String> obstacleTo(Code code) {
+        Optional<String> obstacle = Compatibility.ofState(code.schema(), writers);
+        return isLatest(code)
+                ? obstacle
+                : obstacle.or(() -> EarlierRelease.obstacleToChanged(code.schema(), writers))
+                        .or(() -> latestBuild.flatMap(_ -> EarlierRelease.obstacleToClocks(code.schema(), writers)))
+                        .or(() -> CodecPrint.obstacle(code.schema(), writers));
+    }
+
+    /** No code is, just after a start from a savepoint, which does not say what build took it. */
+    public boolean isLatest(Code code) {
+        return latestBuild.equals(Optional.of(code.build()));
+    }
+
+    /** Empty if it is the usual. */
+    public Optional<Trust> trustIn(Code code) {
+        return Optional.of(new Trust(mayLackNotesFor(code), vouchedFor(code)))
+                .filter(trust -> !trust.equals(Trust.USUAL));
+    }
+
+    /** A codec may hold a constant that differs in each process, and each worker of one build would then add a writer for good. */
+    private boolean isKnownButForPrints(Code code) {
+        return isLatest(code)
+                && writers.stream()
+                        .anyMatch(writer -> !writer.prints().isEmpty()
+                                && writer.withPrints(code.schema().prints()).equals(code.schema()));
+    }
+
+    private List<String> vouchedFor(Code code) {
+        return vouchers.stream()
+                .filter(voucher -> voucher.build().equals(code.build()))
+                .map(Voucher::name)
+                .toList();
+    }
+
+    /** Whether other code than this may have kept undeclared state without a note. */
+    private boolean mayLackNotesFor(Code code) {
+        return EarlierRelease.isAmong(writers) && !buildOfEarlierRelease().equals(Optional.of(code.build()));
+    }
+
+    private Optional<String> buildOfEarlierRelease() {
+        return !writers.isEmpty() && !writers.getLast().namesLostFields() ? latestBuild : earlierBuild;
+    }
+}

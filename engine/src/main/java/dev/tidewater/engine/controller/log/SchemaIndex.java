@@ -1,0 +1,57 @@
+package dev.tidewater.engine.controller.log;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The open terms by their schema. Comparing schemas is slow, and a fleet of any size has only one or two. */
+final class SchemaIndex {
+    private final Map<JobSchema, TreeSet<Term>> bySchema = new HashMap<>();
+    private final Set<Term> outdated = new HashSet<>();
+    private List<JobSchema> writers = List.of();
+
+    void add(Member member) {
+        JobSchema schema = member.code().schema();
+        bySchema.computeIfAbsent(schema, _ -> new TreeSet<>()).add(member.term());
+        if (!canRead(schema)) {
+            outdated.add(member.term());
+        }
+    }
+
+    void remove(Member member) {
+        bySchema.computeIfPresent(
+                member.code().schema(), (_, terms) -> terms.remove(member.term()) && terms.isEmpty() ? null : terms);
+        outdated.remove(member.term());
+    }
+
+    /** Sets the schemas whose state a term has to be able to read. */
+    void setWriters(List<JobSchema> newWriters) {
+        writers = newWriters;
+        outdated.clear();
+        bySchema.forEach((schema, terms) -> {
+            if (!canRead(schema)) {
+                outdated.addAll(terms);
+            }
+        });
+    }
+
+    boolean isOutdated(Term term) {
+        return outdated.contains(term);
+    }
+
+    /** Oldest first. */
+    Stream<Term> oldestOfEach() {
+        return bySchema.values().stream().map(TreeSet::first).sorted();
+    }
+
+    private boolean canRead(JobSchema reader) {
+        return Compatibility.ofState(reader, writers).isEmpty();
+    }
+}

@@ -1,0 +1,301 @@
+package dev.tidewater.engine.controller.log;
+
+import dev.tidewater.engine.journal.LogScan;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.client.Client;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the control log, and claims it when it has been quiet for too long. The last claim wins.
+ *
+ * <p>A log that is slow or throttled is quiet too, and standbys that went by the clock alone would depose each other for
+ * ever. So a standby also waits until several probes of its own, one after another, have got in with nothing from the
+ * leader between them. On a quick log that is over before its patience is.
+ *
+ * <p>The probes say nothing of a leader that is still serving a pause, or waiting for a slow answer, after the log has become
+ * quick again. So the standby's patience also grows with the {@link LeaderPace}.
+ *
+ * <p>It also claims a log that is not quiet, for the sake of {@link UnansweredWorkers} or {@link UnreachedPartitions}.
+ */
+public final class Standby implements LogScan.Visitor<ControlRecord> {
+    /** Is given the state as of the claim, which is at this offset. */
+    public interface Heir {
+        void lead(Partition log, ControlState state, long generation);
+
+        /** Why it must not lead a job in this state, if it must not. */
+        Optional<String> obstacleIn(ControlState state);
+
+        /** Outlasts a standby, since it remembers how often it has led to a claim. */
+        UnansweredWorkers unanswered();
+
+        /** Outlasts a standby for the same reason. */
+        UnreachedPartitions unreached();
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
+    private static final long NONE = -1;
+    private static final int PROBES_BEFORE_A_CLAIM = 3;
+    private static final String HEADLESS =
+            "has lost its start: it was emptied, created again, or trimmed by something other than the controller. It must have no retention limit";
+    static final String WAY_OUT =
+            "Stop all the job's nodes, delete its control topic, and start it again. The controller then says how to go on, with --recover-job or --from-savepoint";
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Partition log;
+    private final boolean trimmed;
+    private final Obstacle obstacle;
+    private final Heir heir;
+    private final Consumer<Optional<String>> onTrouble;
+    private final ControlState state = new ControlState();
+    private final LeaderPace pace = new LeaderPace();
+
+    /** Differs from one standby to the next, so that they seldom claim together. */
+    private final long patienceNanos;
+
+    private long generation = NONE;
+    private long nextNumber;
+    private long quietSinceNanos;
+    private int probesSinceQuiet;
+    private long lastProbeOffset = NONE;
+    private boolean probing;
+    private boolean claiming;
+    private long claimOffset = NONE;
+
+    /** As of when it had last read to the end. While there is any, it only follows. */
+    private Optional<String> unfitness = Optional.empty();
+
+    private Standby(
+            Ports ports,
+            Settings settings,
+            Partition log,
+            boolean trimmed,
+            Obstacle obstacle,
+            Heir heir,
+            Consumer<Optional<String>> onTrouble) {
+        this.onTrouble = onTrouble;
+        this.ports = ports;
+        this.settings = settings;
+        this.log = log;
+        this.trimmed = trimmed;
+        this.obstacle = obstacle;
+        this.heir = heir;
+        heir.unanswered().follow(state);
+        long timeoutNanos = settings.failureTimeout().toNanos();
+        this.patienceNanos = 3 * timeoutNanos / 2 + ports.random().nextLong(timeoutNanos);
+        this.quietSinceNanos = ports.loop().nanos();
+    }
+
+    /** @param onTrouble is told why it refuses the log, or that it follows it */
+    public static void start(
+            Ports ports,
+            Settings settings,
+            Partition name,
+            Obstacle obstacle,
+            Heir heir,
+            Consumer<Optional<String>> onTrouble) {
+        Consumer<String> again = detail -> {
+            obstacle.note("cannot read the control log " + name.topic() + ": " + detail);
+            ports.loop()
+                    .schedule(settings.tickInterval(), () -> start(ports, settings, name, obstacle, heir, onTrouble));
+        };
+        ports.log().describeTopic(name.topic(), either(again, topic -> {
+            Partition log = new Partition(name.topic(), name.index(), topic.id());
+            ports.log()
+                    .estimateExtent(
+                            log,
+                            either(
+                                    again,
+                                    extent -> LogScan.start(
+                                            ports,
+                                            log,
+                                            ControlRecord.FORMAT,
+                                            extent.start(),
+                                            new Standby(
+                                                    ports,
+                                                    settings,
+                                                    log,
+                                                    extent.start() > 0,
+                                                    obstacle,
+                                                    heir,
+                                                    onTrouble))));
+        }));
+    }
+
+    private static <T> Consumer<Result<T>> either(Consumer<String> onFailed, Consumer<T> onOk) {
+        return result -> {
+            switch (result) {
+                case Result.Ok<T>(T value) -> onOk.accept(value);
+                case Result.Failed<T> failed -> onFailed.accept(failed.detail());
+            }
+        };
+    }
+
+    @Override
+    public boolean onRecord(long offset, ControlRecord record) {
+        switch (record) {
+            case ControlRecord.Claim _ -> {
+                if (trimmed && generation == NONE) {
+                    return refuse(HEADLESS);
+                }
+                generation = offset;
+                nextNumber = 1;
+                heir.unanswered().waitAfresh();
+                heir.unreached().note(List.of());
+                waitAfresh();
+            }
+
+            case ControlRecord.Probe _ -> {}
+            case ControlRecord.Batch batch -> {
+                return replay(batch);
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public boolean onProgress(long nextOffset, long endOffset) {
+        boolean hasReadItsClaim = claimOffset != NONE && nextOffset > claimOffset;
+        if (hasReadItsClaim || nextOffset >= endOffset) {
+            unfitness = heir.obstacleIn(state);
+        }
+        onTrouble.accept(unfitness.map(why -> Client.REFUSES + ": " + why));
+        pace.endRead();
+        if (hasReadItsClaim) {
+            if (generation == claimOffset && unfitness.isEmpty()) {
+                heir.lead(log, state, generation);
+                return false;
+            }
+            claiming = false;
+            claimOffset = NONE;
+        }
+        if (nextOffset < endOffset || claiming || unfitness.isPresent()) {
+            return true;
+        }
+        long quietNanos = ports.loop().nanos() - quietSinceNanos;
+        boolean probed = probesSinceQuiet >= PROBES_BEFORE_A_CLAIM;
+        boolean overdue = quietNanos > Math.max(patienceNanos, pace.allowedSilenceNanos());
+        if (endOffset == 0 || (probed && nextOffset > lastProbeOffset && overdue)) {
+            claim();
+        } else if (heir.unanswered().outnumberTheRest()
+                && quietNanos < settings.failureTimeout().toNanos()) {
+            LOG.warn(
+                    "Most workers get no answer from the leader, and this controller can reach them, so it takes over");
+            heir.unanswered().onClaim();
+            claim();
+        } else if (heir.unreached().areWithinReach()
+                && quietNanos < settings.failureTimeout().toNanos()) {
+            LOG.warn(
+                    "A failover waits for a partition that the leader cannot reach and this controller can, so it takes over");
+            heir.unreached().onClaim();
+            claim();
+        } else if (!probed && !probing && quietNanos > patienceNanos / 2) {
+            probe();
+        }
+        return true;
+    }
+
+    /** A leader that cannot reach the log either is not to blame for its silence. */
+    @Override
+    public void onTrouble(String detail) {
+        waitAfresh();
+        obstacle.note("cannot read the control log " + log.topic() + ": " + detail);
+    }
+
+    /** What it has read is of a log that is gone. */
+    @Override
+    public boolean onRecreated() {
+        ports.loop().schedule(settings.tickInterval(), this::onTrimmed);
+        return false;
+    }
+
+    @Override
+    public void onTrimmed() {
+        waitAfresh();
+
+        start(ports, settings, log, obstacle, heir, onTrouble);
+    }
+
+    /** Returns whether to go on. */
+    private boolean replay(ControlRecord.Batch batch) {
+        if (generation == NONE) {
+            // The log is only ever trimmed to a restatement that counted.
+            if (batch.events().isEmpty() || !(batch.events().getFirst() instanceof ControlEvent.Restated)) {
+                return refuse(HEADLESS);
+            }
+            generation = batch.generation();
+            nextNumber = batch.number();
+        }
+        if (batch.generation() == generation && batch.number() > nextNumber) {
+            return refuse("has lost a record that Kafka had acknowledged; check the brokers");
+        }
+        if (batch.generation() == generation && batch.number() == nextNumber) {
+            nextNumber++;
+            obstacle.clear();
+            pace.onRecord(ports.loop().nanos() - quietSinceNanos);
+            if (ports.loop().nanos() - quietSinceNanos
+                    > settings.failureTimeout().toNanos()) {
+                heir.unanswered().waitAfresh();
+            }
+            heir.unanswered().noteWhetherLeaderIsAlone(batch.alone());
+            heir.unreached().note(batch.unreached());
+            waitAfresh();
+            batch.events().forEach(state::apply);
+        }
+        return true;
+    }
+
+    private void waitAfresh() {
+        quietSinceNanos = ports.loop().nanos();
+        probesSinceQuiet = 0;
+    }
+
+    private void probe() {
+        probing = true;
+        long sinceNanos = quietSinceNanos;
+        ports.log().append(log, ControlRecord.FORMAT.encode(new ControlRecord.Probe()), result -> {
+            obstacle.noteIfFailed("write to the control log " + log.topic(), result);
+            if (result instanceof Result.Ok<Long>(Long offset) && sinceNanos == quietSinceNanos) {
+                probesSinceQuiet++;
+                lastProbeOffset = offset;
+            }
+            ports.loop().schedule(settings.heartbeatInterval(), () -> {
+                probing = false;
+                if (sinceNanos == quietSinceNanos && probesSinceQuiet < PROBES_BEFORE_A_CLAIM && !claiming) {
+                    probe();
+                }
+            });
+        });
+    }
+
+    private void claim() {
+        claiming = true;
+        byte[] claim = ControlRecord.FORMAT.encode(
+                new ControlRecord.Claim(ports.network().address()));
+        ports.log().append(log, claim, result -> {
+            obstacle.noteIfFailed("write to the control log " + log.topic(), result);
+            switch (result) {
+                case Result.Ok<Long>(Long offset) -> claimOffset = offset;
+                case Result.Failed<Long> _ ->
+                    ports.loop().schedule(settings.heartbeatInterval(), () -> claiming = false);
+            }
+        });
+    }
+
+    /** It stays up to say why, and looks again in case the topic is replaced. */
+    private boolean refuse(String damage) {
+        ports.witness().saw(CoverageMark.DAMAGED_CONTROL_LOG_REFUSED);
+        onTrouble.accept(
+                Optional.of(Client.REFUSES + ": the control log " + log.topic() + " " + damage + ". " + WAY_OUT));
+        ports.loop().schedule(settings.failureTimeout(), this::onTrimmed);
+        return false;
+    }
+}

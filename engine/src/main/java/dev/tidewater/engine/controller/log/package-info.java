@@ -1,0 +1,9 @@
+/**
+ * The control log, and the state that it replicates. Nothing else of a leader outlives it.
+ *
+ * <p>Each {@code ControlRecord} holds {@code ControlEvent}s, and replaying them gives the {@code ControlState}: the open terms
+ * ({@code Member}) and the epochs that are still needed ({@code EpochState}). A {@code Standby} follows the log and claims it when it
+ * goes quiet. The leader then changes the state only through {@code ControlLogWriter}, which applies an event, logs it, and only then
+ * lets it take effect.
+ */
+package dev.tidewater.engine.controller.log;

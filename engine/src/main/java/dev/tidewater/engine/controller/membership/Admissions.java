@@ -1,0 +1,186 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Obstacle;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each worker that asks a term: a journal partition to itself, and a producer id. A failed attempt is simply asked for again. */
+public final class Admissions {
+    private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
+
+    /**
+     * Kafka is asked for one producer id after another. A longer queue for them would time out as a whole, along with the
+     * questions that fencing has to ask.
+     */
+    private static final int MOST_UNDER_WAY = 64;
+
+    private final LeaderContext context;
+    private final Log log;
+    private final CompatibilityGate vetting;
+    private final StoreVetting storeVetting;
+    private final Obstacle obstacle;
+
+    /** The journal partition that is set aside for each worker that is being admitted, by its id. */
+    private final Map<String, Integer> underWay = new HashMap<>();
+
+    /** When each worker whose id is in use last asked. */
+    private final Map<String, Long> waiting = new TreeMap<>();
+
+    private int journals;
+    private boolean growing;
+    private long lastAdmissionNanos;
+
+    /** @param roots gives the checkpoints that new code is tried on, unless it cannot tell just now */
+    public Admissions(LeaderContext context, Challenges challenges, Supplier<Optional<List<Checkpoint>>> roots) {
+        this.vetting = new CompatibilityGate(context, roots);
+        this.obstacle = new Obstacle(context.ports().loop());
+        this.storeVetting = new StoreVetting(context, challenges);
+        this.context = context;
+        this.log = context.ports().log();
+        this.lastAdmissionNanos = context.nanos();
+    }
+
+    /** Returns the worker's term if it has one already, since it has evidently not heard. */
+    public Optional<Term> consider(Message.Join join) {
+        String id = join.info().id();
+        Optional<Member> holder = context.state().members().stream()
+                .filter(member -> member.id().equals(id))
+                .findFirst();
+        if (holder.isPresent() && holder.get().admission().nonce() == join.nonce()) {
+            return Optional.of(holder.get().term());
+        }
+        if (!storeVetting.passes(join) || !vetting.passes(join)) {
+            return Optional.empty();
+        }
+        if (holder.isPresent()) {
+            waiting.put(id, context.nanos());
+        } else if (!underWay.containsKey(id) && underWay.size() < MOST_UNDER_WAY) {
+            waiting.remove(id);
+            admit(join, freeJournal());
+        }
+        return Optional.empty();
+    }
+
+    /** Whether a worker is there to take over from the term that has its id. */
+    boolean isAnyoneWaiting() {
+        return !waitingIds().isEmpty() || vetting.isAnyoneWaiting();
+    }
+
+    public Set<String> waitingIds() {
+        waiting.values().removeIf(askedNanos -> context.nanos() - askedNanos > context.failureTimeoutNanos());
+        return waiting.keySet();
+    }
+
+    public List<String> problems() {
+        return Stream.concat(storeVetting.problems().stream(), vetting.problems().stream())
+                .toList();
+    }
+
+    /** Why Kafka does not give workers what they need to join, if it does not. */
+    public Optional<String> obstacle() {
+        return obstacle.current();
+    }
+
+    /** Whether workers have stopped arriving, so that one plan can take them all. */
+    public boolean isQuiet() {
+        return context.nanos() - lastAdmissionNanos > context.failureTimeoutNanos() / 2;
+    }
+
+    /** Whether a term has a journal partition, or a worker that is being admitted. */
+    public boolean isTaken(int journal) {
+        return takenJournals().get(journal);
+    }
+
+    private int freeJournal() {
+        return takenJournals().nextClearBit(0);
+    }
+
+    private BitSet takenJournals() {
+        BitSet taken = new BitSet();
+        context.state().members().forEach(member -> taken.set(member.admission().journal()));
+        underWay.values().forEach(taken::set);
+        return taken;
+    }
+
+    private void admit(Message.Join join, int journal) {
+        if (journal >= journals) {
+            grow(journal, () -> consider(join));
+            return;
+        }
+        String id = join.info().id();
+        underWay.put(id, journal);
+        Partition partition = context.journal(journal);
+        log.extent(
+                partition,
+                extent -> log.newProducerId(producer -> {
+                    underWay.remove(id);
+                    Stream.of(extent, producer).forEach(answer -> obstacle.noteIfFailed("admit workers", answer));
+                    if (extent instanceof Result.Failed) {
+                        // The topic may have been replaced by a smaller one.
+                        journals = 0;
+                    }
+                    if (extent instanceof Result.Ok<Log.Extent>(Log.Extent found)
+                            && producer instanceof Result.Ok<Long>(Long producerId)
+                            && partition.equals(context.journal(journal))
+                            && vetting.obstacleTo(join.code()).isEmpty()) {
+                        if (found.end() > 0) {
+                            context.ports().witness().saw(CoverageMark.JOURNAL_REUSED);
+                        }
+                        Admission admission = new Admission(
+                                context.state().nextTerm(),
+                                join.nonce(),
+                                join.info(),
+                                journal,
+                                found.end(),
+                                context.state().layout().producerIdFrom(producerId),
+                                partition.topicId());
+                        LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
+                        lastAdmissionNanos = context.nanos();
+                        obstacle.clear();
+                        context.decisions()
+                                .decide(new ControlEvent.Admitted(admission, join.code(), join.timeoutMillis()));
+                        context.ports().network().connect(join.info().address());
+                    }
+                }));
+    }
+
+    /** Doubles the journal topic when it is used up, so that a thousand workers joining need only a few changes to it. */
+    private void grow(int journal, Runnable then) {
+        if (growing) {
+            return;
+        }
+        growing = true;
+        String topic = context.topics().journal();
+        log.countPartitions(topic, obstacle.watching("admit workers", counted -> {
+            if (counted instanceof Result.Ok<Integer>(Integer count) && count <= journal) {
+                log.growTopic(topic, 2 * journal, obstacle.watching("admit workers", grown -> growing = false));
+                return;
+            }
+            growing = false;
+            if (counted instanceof Result.Ok<Integer>(Integer count)) {
+                journals = count;
+                then.run();
+            }
+        }));
+    }
+}

@@ -1,0 +1,248 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.HeldRecord;
+import dev.tidewater.engine.protocol.HungCall;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
+public final class Assignments {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final Set<Term> toSend = new TreeSet<>();
+    private final List<Address> upToDate = new ArrayList<>();
+
+    /** When a term that held ranges last ended. A new leader takes that to be now, since it is not logged. */
+    private Optional<Long> fencedNanos;
+
+    private List<HeldRecord> heldRecords = List.of();
+
+    public Assignments(LeaderContext context, HeartbeatTracker roster) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
+    }
+
+    /** Notes whom an event concerns, before it is applied. */
+    public void onEvent(ControlEvent event) {
+        switch (event) {
+            case ControlEvent.Admitted admitted -> {
+                roster.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
+                changed(admitted.admission().term());
+            }
+            case ControlEvent.Planned planned -> {
+                planned.released().forEach(this::changed);
+                planned.moves().forEach(move -> {
+                    changed(move.owner());
+                    changed(move.range());
+                });
+            }
+            case ControlEvent.Closed(Checkpoint closing) -> changed(closing.range());
+            case ControlEvent.Retired(Epoch epoch) ->
+                changed(state.tenure(epoch).range());
+            case ControlEvent.TermEnded ended ->
+                state.tenuresOf(ended.term()).forEach(tenure -> {
+                    fencedNanos = Optional.of(context.nanos());
+                    changed(tenure.range());
+                });
+            case ControlEvent.OutputResumed resumed -> {
+                if (roster.isAlive(resumed.term())) {
+                    changed(resumed.term());
+                }
+            }
+            case ControlEvent.RemedyApplied _,
+                    ControlEvent.RemedySpent _,
+                    ControlEvent.CallHung _,
+                    ControlEvent.StopChanged _,
+                    ControlEvent.OutputChanged _,
+                    ControlEvent.HangCleared _ -> changedForAll();
+            case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when !input.awaits()
+                    .equals(state.layout().inputs().get(stage).state().awaits()) -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when !input.lateEnds()
+                    .equals(state.layout().inputs().get(stage).state().lateEnds()) -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input) ->
+                input.truncated()
+                        .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));
+            case ControlEvent.Created _,
+                    ControlEvent.Restored _,
+                    ControlEvent.OutputAdded _,
+                    ControlEvent.OfSavepoint _,
+                    ControlEvent.StoreMarked _,
+                    ControlEvent.InstanceChosen _,
+                    ControlEvent.JournalChosen _,
+                    ControlEvent.Adopted _,
+                    ControlEvent.OfTails _,
+                    ControlEvent.OfRepeats _,
+                    ControlEvent.FallbackMoved _,
+                    ControlEvent.Advanced _,
+                    ControlEvent.ProbesPassed _,
+                    ControlEvent.Concluded _,
+                    ControlEvent.Restated _ -> {}
+        }
+    }
+
+    public void acknowledge(Member member, long version) {
+        HeartbeatTracker.Presence presence = roster.of(member.term());
+        if (version >= presence.sentVersion) {
+            presence.behindSinceNanos = Long.MAX_VALUE;
+        }
+        if (version < presence.neededVersion) {
+            resend(member.term());
+        } else {
+            presence.behindSinceNanos = Long.MAX_VALUE;
+            presence.hasCaughtUp = true;
+            upToDate.add(member.address());
+        }
+    }
+
+    /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
+    public void tick() {
+        heldRecords = findHeldRecords();
+        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address(), heldRecords);
+        upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
+        upToDate.clear();
+    }
+
+    public void resend(Term term) {
+        if (toSend.isEmpty()) {
+            context.ports().loop().schedule(0, this::send);
+        }
+        toSend.add(term);
+    }
+
+    private void changedForAll() {
+        state.members().stream().map(Member::term).filter(roster::isAlive).forEach(this::changed);
+    }
+
+    private void changed(Range range) {
+        state.overlapping(range).map(EpochState::owner).filter(roster::isAlive).forEach(this::changed);
+    }
+
+    private void changed(Term term) {
+        roster.of(term).neededVersion = state.version() + 1;
+        resend(term);
+    }
+
+    /** Each is built now and sent later, so that it cannot hold a decision that is not durable by then. */
+    private void send() {
+        for (Term term : toSend) {
+            state.findMember(term).filter(this::hasNoneWaiting).ifPresent(member -> {
+                List<Grant> grants = state.tenuresOf(term).map(this::grantOf).toList();
+                Message.Assignment assignment = new Message.Assignment(
+                        context.exchange().address(),
+                        state.version(),
+                        state.layout(),
+                        member.admission(),
+                        grants,
+                        state.isDismissed(member),
+                        state.remedies().standing(),
+                        member.resumptions(),
+                        hungCallsFor(member, grants),
+                        state.stop(),
+                        fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
+                        state.provenance().trustIn(member.code()),
+                        heldRecords);
+                HeartbeatTracker.Presence presence = roster.of(term);
+                presence.builtVersion = assignment.version();
+                context.decisions().whenDurable(() -> {
+                    presence.untold = false;
+                    presence.sentVersion = assignment.version();
+                    presence.behindSinceNanos = Math.min(presence.behindSinceNanos, context.nanos());
+                    context.exchange().send(member.address(), assignment);
+                });
+            });
+        }
+        toSend.clear();
+    }
+
+    /** Those in the workers' last checkpoints. */
+    private List<HeldRecord> findHeldRecords() {
+        Stream<Checkpoint> reported = state.members().stream()
+                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .flatMap(report -> report.restatement().checkpoints().stream());
+        return reported.filter(checkpoint -> !checkpoint.futureRecords().isEmpty())
+                .flatMap(checkpoint -> checkpoint.futureRecords().stream()
+                        .map(record -> new HeldRecord(checkpoint.range().partition(), record)))
+                .distinct()
+                .toList();
+    }
+
+    /** While the control log takes no writes, each of a worker's heartbeats would otherwise add another copy to the queue. */
+    private boolean hasNoneWaiting(Member member) {
+        HeartbeatTracker.Presence presence = roster.of(member.term());
+        return presence.builtVersion <= presence.sentVersion || presence.builtVersion < presence.neededVersion;
+    }
+
+    /** Other code gets its own try, which is how an upgrade frees a range. */
+    private List<HungCall> hungCallsFor(Member member, List<Grant> grants) {
+        return state.hungCalls().stream()
+                .flatMap(call ->
+                        call.build().equals(member.code().build()) ? Stream.of(call) : call.remainder().stream())
+                .filter(call -> call.site().isView()
+                        || grants.stream()
+                                .anyMatch(grant -> state.layout()
+                                        .locate(grant.range().partition())
+                                        .equals(call.site().partition())))
+                .distinct()
+                .toList();
+    }
+
+    private Grant grantOf(EpochState tenure) {
+        List<EpochState> predecessors = tenure.standsAlone()
+                ? List.of()
+                : tenure.predecessors().stream().map(state::tenure).toList();
+        List<Grant.Source> sources = state.overlapping(tenure.range())
+                .filter(earlier -> earlier.epoch().compareTo(tenure.epoch()) < 0)
+                .flatMap(earlier ->
+                        addressOf(earlier)
+                                .map(address -> new Grant.Source(earlier.epoch(), earlier.range(), address))
+                                .stream())
+                .toList();
+        return new Grant(
+                tenure.epoch(),
+                tenure.range(),
+                predecessors.stream()
+                        .map(earlier -> new Grant.Predecessor(earlier.epoch(), earlier.closing()))
+                        .toList(),
+                predecessors.stream()
+                        .mapToLong(earlier -> roster.statusOf(earlier)
+                                .map(RangeStatus::offset)
+                                .orElse(-1L))
+                        .min()
+                        .orElse(-1),
+                sources.reversed(),
+                tenure.successors().stream()
+                        .map(epoch -> new Grant.Successor(
+                                epoch, state.findTenure(epoch).flatMap(this::addressOf)))
+                        .toList(),
+                tenure.isClosed());
+    }
+
+    private Optional<Address> addressOf(EpochState tenure) {
+        return state.findMember(tenure.owner()).map(Member::address);
+    }
+}

@@ -1,0 +1,203 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.CodecPrint;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps out a worker whose code could not read the job's state. It has been given nothing, so nothing needs undoing. */
+final class CompatibilityGate {
+    private static final Logger LOG = LoggerFactory.getLogger(CompatibilityGate.class);
+
+    /** A trial reads only as many as it needs, but where keys are few, most ranges have none. */
+    private static final int SAMPLES_PER_STAGE = 64;
+
+    private static final int TIMEOUTS_TO_SHOW_A_REFUSAL = 40;
+
+    private record Refusal(String reason, long nanos) {}
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Supplier<Optional<List<Checkpoint>>> roots;
+
+    /** A controller leads only if it is wired as the layout is, so this stands for the job until a worker has been at work. */
+    private final JobSchema leaders;
+
+    private final Map<String, Refusal> refusals = new TreeMap<>();
+
+    /** The workers that go on asking, but cannot read the samples for their trial. */
+    private final Map<String, Refusal> unreadable = new TreeMap<>();
+
+    /** The workers that have passed, but one of whose new outputs could not be found. */
+    private final Map<String, Refusal> lackingOutputs = new TreeMap<>();
+
+    private long waitingUntilNanos = Long.MIN_VALUE;
+
+    /** @param roots gives the checkpoints that the job's state is in, unless it cannot tell just now */
+    CompatibilityGate(LeaderContext context, Supplier<Optional<List<Checkpoint>>> roots) {
+        this.context = context;
+        this.state = context.state();
+        this.roots = roots;
+        this.leaders = JobSchema.of(context.job(), List.of());
+    }
+
+    /** Whether the worker may be admitted now. If not, it is told why, or what to try first, or it just asks again. */
+    boolean passes(Message.Join join) {
+        Optional<String> obstacle = obstacleTo(join.code()).or(join::obstacle);
+        if (obstacle.isPresent()) {
+            refuse(join, obstacle.get());
+            return false;
+        }
+        refusals.remove(join.info().id());
+        unreadable.remove(join.info().id());
+        if (!hasBeenTried(join)) {
+            join.unreadable().ifPresent(why -> unreadable.put(join.info().id(), new Refusal(why, context.nanos())));
+            return false;
+        }
+        return hasItsOutputs(join.info().id(), join.code());
+    }
+
+    /** Must be asked again at the moment of admission, since other workers are admitted meanwhile. */
+    Optional<String> obstacleTo(Code code) {
+        return state.provenance()
+                .obstacleTo(code)
+                .or(() -> Compatibility.ofWiring(code.schema(), leaders)
+                        .map(why -> "it differs from the code that the job was created with: " + why))
+                .or(() -> state.oneOfEachSchema()
+                        .filter(member -> !member.code().schema().equals(code.schema()))
+                        .flatMap(
+                                member -> conflict(code.schema(), member).or(() -> changedCodec(code, member)).stream())
+                        .findFirst());
+    }
+
+    /** Whether a worker's trial has to wait until the terms that have not reported are fenced. */
+    boolean isAnyoneWaiting() {
+        return context.nanos() < waitingUntilNanos;
+    }
+
+    List<String> problems() {
+        long shownNanos = TIMEOUTS_TO_SHOW_A_REFUSAL * context.failureTimeoutNanos();
+        refusals.values().removeIf(refusal -> context.nanos() - refusal.nanos() > shownNanos);
+        List<String> problems = new ArrayList<>();
+        refusals.forEach((id, refusal) -> problems.add("worker " + id + " was refused: " + refusal.reason()));
+        unreadable.values().removeIf(failure -> context.nanos() - failure.nanos() > context.failureTimeoutNanos());
+        unreadable.forEach(
+                (id, failure) -> problems.add(
+                        "worker " + id
+                                + " cannot join, since it cannot read the state that its code is to be tried on: "
+                                + failure.reason()
+                                + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint"));
+        lackingOutputs
+                .values()
+                .removeIf(lack ->
+                        !isNew(lack.reason()) || context.nanos() - lack.nanos() > context.failureTimeoutNanos());
+        lackingOutputs.forEach(
+                (id, lack) -> problems.add(JobStatus.awaitsOutput(id) + " " + lack.reason() + "; create it"));
+        state.members().stream()
+                .filter(member -> member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
+                .forEach(
+                        member -> problems.add(
+                                member.id()
+                                        + " cannot read what newer code has written, so it is given no other worker's ranges; replace it"));
+        return problems;
+    }
+
+    private Optional<String> conflict(JobSchema newcomer, Member member) {
+        JobSchema present = member.code().schema();
+        List<JobSchema> writers = state.provenance().with(member.code()).writers();
+        return Compatibility.ofState(newcomer, writers)
+                .filter(_ -> Compatibility.ofState(present, List.of(newcomer)).isPresent())
+                .or(() -> Compatibility.ofRecords(present, newcomer))
+                .or(() -> Compatibility.ofRecordsFrom(newcomer, present))
+                .map(why -> "it cannot work beside " + member.id() + ": " + why);
+    }
+
+    /** A spare has written nothing yet, but may be put to work at any time. */
+    private Optional<String> changedCodec(Code newcomer, Member member) {
+        if (state.provenance().isLatest(newcomer) || member.code().build().equals(newcomer.build())) {
+            return Optional.empty();
+        }
+        return CodecPrint.obstacle(
+                        newcomer.schema(),
+                        state.provenance().with(member.code()).writers())
+                .map(why -> "it cannot work beside " + member.id() + ": " + why);
+    }
+
+    private void refuse(Message.Join join, String reason) {
+        if (refusals.put(join.info().id(), new Refusal(reason, context.nanos())) == null) {
+            LOG.warn("Refused {}: {}", join.info().id(), reason);
+        }
+        context.decisions()
+                .whenConfirmed(
+                        () -> context.exchange().send(join.info().address(), new Message.Unfit(join.nonce(), reason)));
+    }
+
+    /** Code that is at work already needs no trial, so a failover never waits for one. */
+    private boolean hasBeenTried(Message.Join join) {
+        String build = join.code().build();
+        if (join.tried()
+                || state.provenance().latestBuild().equals(Optional.of(build))
+                || state.members().stream()
+                        .anyMatch(member -> member.code().build().equals(build))) {
+            return true;
+        }
+        Optional<List<Message.Sample>> samples = roots.get().map(this::samplesOf);
+        if (samples.isEmpty()) {
+            waitingUntilNanos = context.nanos() + context.failureTimeoutNanos();
+        }
+        samples.filter(some -> !some.isEmpty())
+                .ifPresent(
+                        some -> context.exchange().send(join.info().address(), new Message.Trial(join.nonce(), some)));
+        return samples.filter(List::isEmpty).isPresent();
+    }
+
+    private List<Message.Sample> samplesOf(List<Checkpoint> checkpoints) {
+        return IntStream.range(0, state.layout().inputs().size())
+                .boxed()
+                .flatMap(stage -> checkpoints.stream()
+                        .filter(part -> state.layout().stageOf(part.range().partition()) == stage)
+                        .filter(part ->
+                                !part.layers().isEmpty() || !part.spans().isEmpty())
+                        .limit(SAMPLES_PER_STAGE)
+                        .map(part -> new Message.Sample(stage, part)))
+                .toList();
+    }
+
+    /** New code may write new topics, and their sizes are fixed from then on like those of the first. */
+    private boolean hasItsOutputs(String worker, Code code) {
+        List<String> missing = code.outputs().stream().filter(this::isNew).toList();
+        for (String topic : missing) {
+            context.ports().log().countPartitions(topic, result -> {
+                if (result instanceof Result.Ok<Integer>(Integer count) && isNew(topic)) {
+                    context.decisions().decide(new ControlEvent.OutputAdded(new JobTopology.Topic(topic, count)));
+                } else if (result instanceof Result.Failed<Integer>) {
+                    lackingOutputs.put(worker, new Refusal(topic, context.nanos()));
+                }
+            });
+        }
+        return missing.isEmpty();
+    }
+
+    private boolean isNew(String topic) {
+        return state.layout().outputs().stream()
+                .noneMatch(output -> output.name().equals(topic));
+    }
+}

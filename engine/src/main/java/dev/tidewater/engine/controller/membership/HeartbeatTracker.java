@@ -1,0 +1,265 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Reachability;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a leader has heard from each open term. None of it is logged: a new leader hears it again. */
+public final class HeartbeatTracker {
+    /** One term. */
+    static final class Presence {
+        long deadlineNanos;
+        int disconnects;
+        boolean failed;
+
+        /** The assignment that it should have, and since when it has been without it. */
+        long neededVersion;
+
+        long behindSinceNanos = Long.MAX_VALUE;
+
+        /** The newest assignment that has left. A later one may be waiting for the control log. */
+        long sentVersion;
+
+        long builtVersion;
+
+        /** Whether its admission is not yet durable, so that it cannot have heard of its term. */
+        boolean untold;
+
+        /** Whether it has ever shown this leader the assignment that it should have. */
+        boolean hasCaughtUp;
+
+        /** Since when its journal partition has been well while its commit has been stuck. */
+        long wellSinceNanos = Long.MAX_VALUE;
+
+        boolean probing;
+        long probeNanos;
+
+        /** The leader's failure timeout, or the worker's if that is longer, since it then beats less often. */
+        long timeoutNanos;
+
+        /** Whether its last heartbeat said that no controller answers it. */
+        boolean unanswered;
+
+        /** When it last began, or ceased, to report a fault of its own. */
+        long faultChangedNanos;
+
+        /** What its last report showed to be wrong with it, and not with Kafka. */
+        Optional<String> fault = Optional.empty();
+
+        private long firstHeardNanos = Long.MAX_VALUE;
+        private long serial;
+        /** When it would have been silent for too long, had it not said that it is busy. */
+        private long reportDeadlineNanos = Long.MAX_VALUE;
+
+        private long reportedVersion;
+        private Optional<Report> report = Optional.empty();
+
+        Optional<Report> report() {
+            return report;
+        }
+    }
+
+    private final LeaderContext context;
+    private final Reachability inputs;
+    private final Map<Term, Presence> presences = new HashMap<>();
+
+    public HeartbeatTracker(LeaderContext context) {
+        this.context = context;
+        this.inputs = new Reachability(
+                context.ports().loop(),
+                context.settings().failureTimeout(),
+                context.ports().log()::estimateExtent);
+    }
+
+    Presence of(Term term) {
+        return presences.computeIfAbsent(term, it -> {
+            Presence presence = new Presence();
+            presence.timeoutNanos = timeoutNanosFor(
+                    context.state().findMember(term).map(Member::timeoutMillis).orElse(0L));
+            presence.faultChangedNanos = context.nanos();
+            // It needs time to find this leader, or to start its term.
+            presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
+            presence.neededVersion = context.state().version();
+            return presence;
+        });
+    }
+
+    /** Is called before the term is a member. */
+    void onAdmitted(Term term, long timeoutMillis) {
+        Presence presence = of(term);
+        presence.untold = true;
+        presence.timeoutNanos = timeoutNanosFor(timeoutMillis);
+        presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
+    }
+
+    private long timeoutNanosFor(long workersMillis) {
+        return Math.max(
+                context.failureTimeoutNanos(), Duration.ofMillis(workersMillis).toNanos());
+    }
+
+    /** Takes a heartbeat unless it is out of date. A report from before the logged recovery point would hide spans. */
+    public boolean accept(Member member, Message.Heartbeat heartbeat) {
+        Presence presence = of(member.term());
+        if (presence.failed
+                || heartbeat.serial() <= presence.serial
+                || heartbeat.report().recoveryPoint().commit()
+                        < member.recoveryPoint().commit()) {
+            return false;
+        }
+        presence.serial = heartbeat.serial();
+        presence.reportedVersion = heartbeat.version();
+        Optional<String> fault = faultIn(heartbeat.report());
+        if (presence.fault.isPresent() != fault.isPresent()) {
+            presence.faultChangedNanos = context.nanos();
+        }
+        presence.fault = fault;
+        presence.firstHeardNanos = Math.min(presence.firstHeardNanos, context.nanos());
+        presence.report = Optional.of(heartbeat.report());
+        // What it says to a new leader at first is about the time before.
+        presence.unanswered =
+                heartbeat.unanswered() && context.nanos() - presence.firstHeardNanos > presence.timeoutNanos;
+        presence.deadlineNanos = context.nanos() + presence.timeoutNanos;
+        presence.reportDeadlineNanos = Long.MAX_VALUE;
+        presence.disconnects = 0;
+        return true;
+    }
+
+    /** An input that this leader cannot reach either is no fault of the worker's. */
+    private Optional<String> faultIn(Report report) {
+        return report.fault()
+                .or(() -> report.unreachedInputs().stream()
+                        .filter(inputs::reaches)
+                        .findFirst()
+                        .map(input -> "it cannot reach the broker of " + input + ", which the controller can"));
+    }
+
+    /**
+     * Puts off every reason to fence a term whose engine is busy: meanwhile it can neither report, nor take an assignment, nor hear
+     * that a commit counts. Its last report gets no younger, so it may still become {@linkplain #isOverdue overdue}.
+     */
+    public void onBusy(Member member) {
+        Presence presence = of(member.term());
+        presence.reportDeadlineNanos = Math.min(presence.reportDeadlineNanos, presence.deadlineNanos);
+        presence.deadlineNanos = Math.max(presence.deadlineNanos, context.nanos() + presence.timeoutNanos);
+        presence.disconnects = 0;
+        presence.behindSinceNanos = Long.MAX_VALUE;
+        presence.wellSinceNanos = Long.MAX_VALUE;
+    }
+
+    /** Stops listening to a term, and returns where to start closing it. */
+    public RecoveryPoint giveUpOn(Member member) {
+        Presence presence = of(member.term());
+        presence.failed = true;
+        return presence.report.map(Report::recoveryPoint).orElse(member.recoveryPoint());
+    }
+
+    /** Whether its address has refused a connection since it was last heard. Each lane may also have been closed once by chance. */
+    public boolean isSeenGone(Term term) {
+        return of(term).disconnects > Network.Lane.values().length;
+    }
+
+    public void forget(Term term) {
+        presences.remove(term);
+    }
+
+    public boolean isAlive(Term term) {
+        return context.state().findMember(term).isPresent() && !of(term).failed;
+    }
+
+    /** Whether it has reported, and goes on doing so. */
+    public boolean isResponsive(Term term) {
+        return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
+    }
+
+    /** Whether it has shown that it can commit, hears the leader, and has no trouble with its store, its disk or the way to an input. */
+    public boolean isFit(Term term) {
+        return isResponsive(term)
+                && !of(term).unanswered
+                && reportOf(term)
+                        .filter(report -> report.counters().commits() > 0 && !isStalled(report))
+                        .filter(report ->
+                                of(term).fault.isEmpty() && !report.store().wrong())
+                        .isPresent();
+    }
+
+    /** Whether it is too soon to say if it can commit. */
+    public boolean isUntried(Term term) {
+        return reportOf(term)
+                .filter(report -> report.counters().commits() > 0
+                        || report.stalledMillis()
+                                >= context.settings().failureTimeout().toMillis())
+                .isEmpty();
+    }
+
+    /** Whether any worker that could be given ranges is fit. If none is, the trouble is not one worker's, and none is passed over. */
+    public boolean isAnyFit() {
+        ControlState state = context.state();
+        return state.members().stream()
+                .anyMatch(member -> isFit(member.term())
+                        && stanceOf(member.term()) != Readiness.STOPPING
+                        && !state.isDismissed(member)
+                        && !state.isOutdated(member));
+    }
+
+    private boolean isStalled(Report report) {
+        return report.stalledMillis() >= context.settings().failureTimeout().toMillis() && !report.throttled();
+    }
+
+    /** Whether its last report was made after it had heard of every decision that concerns it. */
+    public boolean isUpToDate(Term term) {
+        return of(term).reportedVersion >= of(term).neededVersion;
+    }
+
+    /** Whether its next heartbeat should have come by now. */
+    public boolean isOverdue(Term term) {
+        return Math.min(of(term).deadlineNanos, of(term).reportDeadlineNanos) <= context.nanos();
+    }
+
+    /** Whether nothing has been heard from it for too long, not even that it is busy. */
+    public boolean isSilent(Term term) {
+        return of(term).deadlineNanos <= context.nanos();
+    }
+
+    public Optional<Report> reportOf(Term term) {
+        return Optional.ofNullable(presences.get(term)).flatMap(Presence::report);
+    }
+
+    /** One that has not reported yet is taken to be staying. */
+    public Readiness stanceOf(Term term) {
+        return reportOf(term).map(Report::stance).orElse(Readiness.WARM);
+    }
+
+    public boolean hasWrongStore(Term term) {
+        return reportOf(term).filter(report -> report.store().wrong()).isPresent();
+    }
+
+    public Optional<RangeStatus> statusOf(EpochState tenure) {
+        for (RangeStatus status : reportOf(tenure.owner()).map(Report::ranges).orElse(List.of())) {
+            if (status.epoch().equals(tenure.epoch())) {
+                return Optional.of(status);
+            }
+        }
+        return Optional.empty();
+    }
+
+    public boolean hasLanded(EpochState tenure) {
+        return tenure.adopted()
+                && statusOf(tenure)
+                        .filter(status -> status.phase() == RangeStatus.Phase.SETTLED)
+                        .isPresent();
+    }
+}

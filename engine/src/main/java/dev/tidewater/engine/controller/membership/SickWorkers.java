@@ -1,0 +1,130 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Wait;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Replaces an active worker whose own store, disk or way to an input has failed for some time, while another worker's has not. It is fenced and not
+ * drained, since a drained worker exits, and this one is of use again once its fault has gone.
+ */
+final class SickWorkers {
+    private static final int TIMEOUTS_OF_PATIENCE = 20;
+
+    /** A worker looks at its store once in a collection interval, so a shorter silence does not show that it is well. */
+    private static final int COLLECTIONS_OF_PATIENCE = 4;
+
+    private static final int MOST_DOUBLINGS = 6;
+    private static final long FORGOTTEN_AFTER_NANOS = Duration.ofHours(2).toNanos();
+    private static final Set<Wait> WAITS_FOR_FILES = Set.of(Wait.STORE, Wait.MEMORY, Wait.STATE);
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+
+    /** A sick worker's disk may then have the last copy, which only it can go on using. */
+    private final BooleanSupplier storeLacksRuns;
+
+    private final BiConsumer<Member, String> fence;
+
+    /** State that fills one disk may fill the next, so each replacement doubles the pause before another. */
+    private int doublings;
+
+    private long replacedNanos;
+
+    SickWorkers(
+            LeaderContext context,
+            HeartbeatTracker roster,
+            BooleanSupplier storeLacksRuns,
+            BiConsumer<Member, String> fence) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.storeLacksRuns = storeLacksRuns;
+        this.fence = fence;
+    }
+
+    void tick(List<Member> alive) {
+        long sinceNanos = context.nanos() - replacedNanos;
+        if (sinceNanos > FORGOTTEN_AFTER_NANOS) {
+            doublings = 0;
+        }
+        if (doublings > 0 && sinceNanos < patienceNanos() << (doublings - 1)) {
+            return;
+        }
+        for (Member member : alive) {
+            Optional<String> fault = faultOf(member.term());
+            if (fault.isPresent()
+                    && member.role() == Role.ACTIVE
+                    && hasLasted(member.term())
+                    && canBeRelieved(member, alive)
+                    && !storeLacksRuns.getAsBoolean()) {
+                doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
+                replacedNanos = context.nanos();
+                fence.accept(member, fault.get() + ", and another worker has no such trouble");
+                return;
+            }
+        }
+    }
+
+    List<String> problems() {
+        if (!roster.isAnyFit()) {
+            return List.of();
+        }
+        return state.members().stream()
+                .filter(member -> member.role() == Role.SPARE)
+                .flatMap(member ->
+                        faultOf(member.term()).map(why -> member.id() + " is given no ranges, since " + why).stream())
+                .toList();
+    }
+
+    /** Workers that have their own load take on more only if its ranges would otherwise stand still. */
+    private boolean canBeRelieved(Member sick, List<Member> alive) {
+        boolean failsToRead = roster.reportOf(sick.term()).stream()
+                .filter(report -> !report.unreachedInputs().isEmpty())
+                .flatMap(report -> report.ranges().stream())
+                .anyMatch(RangeStatus::mayFailToRead);
+        if (!failsToRead && roster.reportOf(sick.term()).flatMap(Report::fault).isEmpty()) {
+            // Its ranges of the input that it cannot reach have moved.
+            return false;
+        }
+        boolean isHeldUp = failsToRead
+                || roster.reportOf(sick.term()).stream()
+                        .flatMap(report -> report.ranges().stream())
+                        .flatMap(range -> range.waitsFor().stream())
+                        .anyMatch(WAITS_FOR_FILES::contains);
+        return alive.stream()
+                .filter(other -> other.role() == Role.SPARE || (isHeldUp && other.role() == Role.ACTIVE))
+                .filter(other -> !state.isDismissed(other) && !state.isOutdated(other))
+                .map(Member::term)
+                .anyMatch(term -> roster.isFit(term) && hasLasted(term) && roster.stanceOf(term) != Readiness.STOPPING);
+    }
+
+    private Optional<String> faultOf(Term term) {
+        return roster.reportOf(term).filter(_ -> roster.isResponsive(term)).flatMap(_ -> roster.of(term).fault);
+    }
+
+    /** Whether it has been as sick, or as well, as it is now for long enough. */
+    private boolean hasLasted(Term term) {
+        return context.nanos() - roster.of(term).faultChangedNanos > patienceNanos();
+    }
+
+    private long patienceNanos() {
+        return Math.max(
+                TIMEOUTS_OF_PATIENCE * context.failureTimeoutNanos(),
+                COLLECTIONS_OF_PATIENCE
+                        * context.settings().collectionInterval().toNanos());
+    }
+}

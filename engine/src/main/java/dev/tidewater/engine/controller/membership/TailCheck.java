@@ -1,0 +1,317 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LateEnds;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.LoggedTails;
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.journal.output.ExcessSearches;
+import dev.tidewater.engine.journal.output.Receipts;
+import dev.tidewater.engine.journal.output.SequenceEnd;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Message;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. It asks
+ * every output how far the term's producer got. A tail is lost with a leader, so after an election it waits for all of them, unless an
+ * operator ends that. Otherwise one that does not answer is left for later.
+ *
+ * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
+ * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
+ * election there is a second round, once the finisher is done, in which each output's leader is first made to refuse the term's
+ * producer. Another leader would not know of that, so the outputs are then asked again until nothing can still arrive.
+ */
+final class TailCheck {
+    private static final int TIMEOUTS_OF_PATIENCE = 2;
+
+    /** After a power cut, a broker may not know an output at first. One that is gone for good can show nothing. */
+    private static final int TIMEOUTS_FOR_A_REFUSAL = 40;
+
+    private final LeaderContext context;
+    private final Admission admission;
+    private final ExcessSearches searches;
+    private final Runnable onDone;
+    private final Set<Partition> refusing = new HashSet<>();
+    private final Map<Partition, SequenceEnd> unanswered = new LinkedHashMap<>();
+    private final List<SequenceEnd> answered = new ArrayList<>();
+    private final Receipts receipts = new Receipts();
+    private final Map<String, Long> excess = new TreeMap<>();
+    private Optional<LastBatches> lastBatches = Optional.empty();
+    private boolean commitsAreMissing;
+    private boolean afterAnElection;
+    private int timeoutsWaited;
+    private boolean published;
+    private boolean isSecondRound;
+    private boolean done;
+    private long doneMillis;
+
+    TailCheck(LeaderContext context, Admission admission, ExcessSearches searches, Runnable onDone) {
+        this.searches = searches;
+        this.context = context;
+        this.admission = admission;
+        this.onDone = onDone;
+        for (JobTopology.Topic topic : context.state().layout().outputs()) {
+            for (int index = 0; index < topic.partitions(); index++) {
+                expect(new Partition(topic.name(), index), 0, Position.BEGINNING);
+            }
+        }
+    }
+
+    /** Takes each commit that counted, from one that restates on. */
+    void onCommit(JournalRecord.Commit commit) {
+        if (commit.restatement().isPresent()) {
+            unanswered.clear();
+            receipts.clear();
+        }
+        commit.receipts().forEach(receipts::add);
+        for (JournalRecord.OutputBatch batch : commit.outputs()) {
+            if (unanswered.containsKey(batch.partition())) {
+                expect(batch.partition(), batch.endSequence(), batch.floor());
+            }
+        }
+        for (JournalRecord.OutputEnds ends : commit.outputEnds()) {
+            for (int index = 0; index < ends.sequences().size(); index++) {
+                expect(
+                        new Partition(ends.topic(), index),
+                        ends.sequences().get(index),
+                        ends.floors().get(index));
+            }
+        }
+    }
+
+    /** The journal itself, or what the term had reported, shows the loss. */
+    void onCommitsMissing() {
+        commitsAreMissing = true;
+    }
+
+    /**
+     * @param elections how many leader epochs of the journal have begun since the term's last commit
+     * @param isWorkerGone whether its process is already known to have ended
+     */
+    void start(int elections, boolean isWorkerGone, LastBatches.Fences fences) {
+        ControlState state = context.state();
+        afterAnElection = elections != 0;
+        if (state.tails().isAccepted(admission.term())
+                || state.tails().awaitsAcceptance(admission.term())
+                || state.tenuresOf(admission.term()).allMatch(EpochState::isClosed)) {
+            unanswered.clear();
+            commitsAreMissing = false;
+        }
+        if (!afterAnElection && !commitsAreMissing) {
+            // The leader that took the last commit also took the fence, so nothing between them can be lost.
+            unanswered.clear();
+        }
+        if (unanswered.isEmpty()) {
+            conclude();
+        } else if (elections > 1 && !commitsAreMissing && !isWorkerGone) {
+            lastBatches = Optional.of(LastBatches.await(context, admission, fences, this::askAll));
+        } else {
+            askAll();
+        }
+    }
+
+    /** The outputs have all that the journal holds. */
+    void onPublished() {
+        published = true;
+        fenceIfDue();
+    }
+
+    void onJoin(Message.Join join) {
+        lastBatches.ifPresent(wait -> wait.onJoin(join));
+    }
+
+    void onDisconnect(Address peer) {
+        lastBatches.ifPresent(wait -> wait.onDisconnect(peer));
+    }
+
+    /** What holds up the failover, other than an output that does not answer. */
+    Optional<String> describeWait() {
+        if (awaitsRoom()) {
+            return Optional.of(
+                    "has no room to watch more outputs for the late results of failed workers. It goes on by itself"
+                            + " once those of earlier failovers are too old to arrive. To risk repeated results that are not"
+                            + " reported instead, run 'tidewater accept-loss'");
+        }
+        return lastBatches.flatMap(LastBatches::problem);
+    }
+
+    private void fenceIfDue() {
+        if (!done
+                || !published
+                || isSecondRound
+                || !mayShowALossYet()
+                || answered.isEmpty()
+                || context.state().tails().isAccepted(admission.term())) {
+            return;
+        }
+        isSecondRound = true;
+        done = false;
+        // Any that are left have been refusing for long enough.
+        timeoutsWaited = unanswered.isEmpty() ? 0 : timeoutsWaited;
+        answered.forEach(end -> unanswered.put(end.partition(), end));
+        answered.clear();
+        askAll();
+    }
+
+    /** Tells whether the round that is under way now has ended. */
+    private BooleanSupplier roundIsOver() {
+        boolean wasSecondRound = isSecondRound;
+        return () -> done || isSecondRound != wasSecondRound;
+    }
+
+    private void askAll() {
+        BooleanSupplier isOver = roundIsOver();
+        awaitAnswers(isOver);
+        List.copyOf(unanswered.values())
+                .forEach(end -> ask(end, isOver, new Backoff(context.ports().loop())));
+    }
+
+    /** An output that holds up the failover for longer than a search should take. */
+    Optional<Partition> findAwaited() {
+        return done || timeoutsWaited < TIMEOUTS_OF_PATIENCE
+                ? Optional.empty()
+                : unanswered.keySet().stream().findFirst();
+    }
+
+    boolean letsTheTermEnd() {
+        return done && !context.state().tails().awaitsAcceptance(admission.term()) && !awaitsRoom();
+    }
+
+    /** Logs what is to be watched once the term has ended. */
+    void handOver(List<Receipt> finishers) {
+        LoggedTails tails = context.state().tails();
+        finishers.forEach(receipts::add);
+        List<Receipt> unwatched = receipts.all().stream()
+                .filter(receipt -> !tails.isWatched(receipt))
+                .toList();
+        long lateSinceMillis = mayShowALossYet() ? doneMillis : 0;
+        List<LoggedTails.Unchecked> unchecked = unanswered.values().stream()
+                .limit(tails.roomForUnchecked())
+                .map(end -> leave(end, lateSinceMillis, false))
+                .toList();
+        List<LateEnds> late = mayShowALossYet() && tails.hasRoomForLate(answered.size())
+                ? LateEnds.pack(answered.stream()
+                        .map(end -> leave(end, lateSinceMillis, true))
+                        .toList())
+                : List.of();
+        if (!unwatched.isEmpty() || !unchecked.isEmpty() || !late.isEmpty()) {
+            context.decisions()
+                    .decide(new ControlEvent.TailsLeft(
+                            unwatched, unchecked, List.of(), List.of(), late, List.of(), false));
+        }
+    }
+
+    private boolean mayShowALossYet() {
+        return afterAnElection && !commitsAreMissing && excess.isEmpty();
+    }
+
+    /** What the control log does not hold, the next leader would not ask again. */
+    private boolean awaitsRoom() {
+        LoggedTails tails = context.state().tails();
+        return done
+                && mayShowALossYet()
+                && !tails.hasRoomForLate(answered.size())
+                && !tails.isAccepted(admission.term());
+    }
+
+    private LoggedTails.Unchecked leave(SequenceEnd end, long lateSinceMillis, boolean hasAnswered) {
+        return new LoggedTails.Unchecked(admission.term(), admission.info().id(), end, lateSinceMillis, hasAnswered);
+    }
+
+    private void awaitAnswers(BooleanSupplier isOver) {
+        context.ports().loop().schedule(context.settings().failureTimeout(), () -> {
+            if (isOver.getAsBoolean()) {
+                return;
+            }
+            if (++timeoutsWaited >= TIMEOUTS_OF_PATIENCE && canDoWithoutTheRest()) {
+                conclude();
+            } else {
+                awaitAnswers(isOver);
+            }
+        });
+    }
+
+    private boolean canDoWithoutTheRest() {
+        return !afterAnElection
+                || context.state().tails().isAccepted(admission.term())
+                || (timeoutsWaited >= TIMEOUTS_FOR_A_REFUSAL && refusing.containsAll(unanswered.keySet()));
+    }
+
+    private void expect(Partition partition, long sequence, Position floor) {
+        unanswered.put(partition, new SequenceEnd(partition, admission.producerId(), sequence, floor));
+    }
+
+    private void ask(SequenceEnd end, BooleanSupplier isOver, Backoff backoff) {
+        Consumer<Result<Integer>> then = result -> {
+            switch (result) {
+                case Result<Integer> _ when isOver.getAsBoolean() -> {}
+                case Result.Ok<Integer>(Integer records) -> onAnswer(end, records);
+                case Result.Failed<Integer> failed -> {
+                    if (failed.fault() == Result.Fault.REFUSED) {
+                        refusing.add(end.partition());
+                    } else {
+                        refusing.remove(end.partition());
+                    }
+                    backoff.retry(failed.detail(), () -> ask(end, isOver, backoff));
+                }
+            }
+        };
+        if (isSecondRound) {
+            searches.addWithFence(end, () -> !isOver.getAsBoolean(), then);
+        } else {
+            searches.add(end, afterAnElection, () -> !isOver.getAsBoolean(), then);
+        }
+    }
+
+    private void onAnswer(SequenceEnd end, int records) {
+        Partition partition = end.partition();
+        unanswered.remove(partition);
+        answered.add(end);
+        if (records > 0) {
+            excess.merge(partition.topic(), (long) records, Long::sum);
+        }
+        if (unanswered.isEmpty()) {
+            conclude();
+        }
+    }
+
+    private void conclude() {
+        if (done) {
+            return;
+        }
+        done = true;
+        doneMillis = context.ports().log().nowMillis();
+        if (commitsAreMissing || !excess.isEmpty()) {
+            String evidence = excess.isEmpty()
+                    ? "it lacks commits that are known to have counted"
+                    : excess.entrySet().stream()
+                            .map(topic -> topic.getKey() + " has " + topic.getValue() + " of their records")
+                            .collect(Collectors.joining(" and "));
+            context.decisions()
+                    .decide(new ControlEvent.CommitsLost(new LoggedTails.LostCommits(
+                            admission.term(), admission.info().id(), evidence)));
+        }
+        fenceIfDue();
+        onDone.run();
+    }
+}

@@ -1,0 +1,198 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.autoscale.Arrivals;
+import dev.tidewater.engine.controller.autoscale.HotSpots;
+import dev.tidewater.engine.controller.autoscale.LoadPolicy;
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.autoscale.Schedule;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Readiness;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Feeds the scaling policies with what workers report, and turns their advice into plans. */
+final class Autoscaler {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    /** With more than this many seconds of input waiting everywhere, rates show how fast workers are and not where load is. */
+    private static final int SECONDS_OF_A_BACKLOG = 2;
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final Plans plans;
+    private final Candidates candidates;
+    private final Scaling scaling;
+    private final Arrivals arrivals = new Arrivals();
+    private final Optional<LoadPolicy> load;
+    private final HotSpots hotSpots;
+
+    /** When, by its own clock, this leader first saw that the job's last sizing lies ahead. */
+    private long doubtedSinceMillis = Long.MAX_VALUE;
+
+    Autoscaler(LeaderContext context, HeartbeatTracker roster, Plans plans, Scaling scaling) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.plans = plans;
+        this.candidates = plans.candidates();
+        this.scaling = scaling;
+        this.load = scaling.load().map(limits -> new LoadPolicy(limits, scaling.window()));
+        this.hotSpots = new HotSpots(scaling.window());
+    }
+
+    void start() {
+        if (scaling.schedule().isPresent() || load.isPresent() || scaling.spreadHotRanges()) {
+            tick();
+        }
+    }
+
+    JobStatus.Capacity capacity() {
+        long now = wallMillis();
+        // A machine that is switched off before its state has landed costs the job a failover.
+        long busy = state.members().stream()
+                .filter(member -> member.role() != Role.SPARE && !state.isDismissed(member))
+                .filter(member -> roster.isAlive(member.term()) && roster.stanceOf(member.term()) != Readiness.STOPPING)
+                .count();
+        int soon = scaling.schedule().map(schedule -> schedule.soonNeeded(now)).orElse(0);
+        return new JobStatus.Capacity(
+                scaling.describe(),
+                Math.max((int) busy, Math.max(candidates.wanted(), soon)),
+                scaling.schedule()
+                        .map(schedule -> schedule.next(now))
+                        .map(next -> new JobStatus.Scheduled(next.atMillis(), next.workers())));
+    }
+
+    private void tick() {
+        context.ports().loop().schedule(INTERVAL, this::tick);
+        Map<Term, Long> rates = observe();
+        if (state.stop().filter(stop -> stop.stages() > 0).isPresent()) {
+            // Its input goes on arriving, but it will process none of it.
+            return;
+        }
+        // A new leader would take those that it has not heard yet for missing.
+        if (!candidates.hasHeardFromAll() || isAnyCommitStuck() || followSchedule() || followLoad()) {
+            return;
+        }
+        long total = rates.values().stream().mapToLong(Long::longValue).sum();
+        boolean telling = isSettled() && arrivals.backlog() <= SECONDS_OF_A_BACKLOG * total;
+        if (scaling.spreadHotRanges() && telling && hotSpots.isDue(context.nanos(), rates)) {
+            plans.enactWhenIntroduced(() -> Optional.of(candidates.staying())
+                    .filter(workers -> !workers.isEmpty() && workers.equals(candidates.active()))
+                    .map(workers -> plans.proposer().balance("spread hot ranges", candidates.wanted(), workers))
+                    .filter(plans::movesAnything));
+        }
+    }
+
+    private Map<Term, Long> observe() {
+        Map<Term, Long> rates = new TreeMap<>();
+        List<RangeStatus> ranges = new ArrayList<>();
+        for (Term term : candidates.active()) {
+            List<RangeStatus> own = state.tenuresOf(term)
+                    .filter(EpochState::isCurrent)
+                    .flatMap(tenure -> roster.statusOf(tenure).stream())
+                    .toList();
+            rates.put(term, own.stream().mapToLong(RangeStatus::eventsPerSecond).sum());
+            ranges.addAll(own);
+        }
+        arrivals.follow(
+                state.layout().inputs().stream().map(JobTopology.Input::state).toList());
+        arrivals.observe(ranges);
+        load.ifPresent(policy -> policy.observe(context.nanos(), arrivals.arrived(), arrivals.backlog()));
+        return rates;
+    }
+
+    /**
+     * A change is due if the job has not been sized since. That is in the control log, so a leader makes up for one that was
+     * missed, and never overrules an operator who came after it.
+     */
+    private boolean followSchedule() {
+        Optional<Schedule.Change> due = scheduled()
+                .filter(change -> change.atMillis() > sizedMillis())
+                .filter(change -> load.isPresent()
+                        ? change.workers() > candidates.wanted()
+                        : change.workers() != candidates.wanted());
+        due.ifPresent(change -> resize("schedule", change.workers()));
+        return due.isPresent();
+    }
+
+    /**
+     * A time that lies ahead says nothing. If the size is the schedule's own for that time, the present entry overrules it. Any
+     * other may be an operator's, and stands until the next entry.
+     */
+    private long sizedMillis() {
+        long logged = state.plan().sizedMillis();
+        if (!plans.isSizedInTheFuture()) {
+            doubtedSinceMillis = Long.MAX_VALUE;
+            return logged;
+        }
+        doubtedSinceMillis = Math.min(doubtedSinceMillis, wallMillis());
+        boolean isScheduled = scaling.schedule()
+                .filter(schedule -> schedule.latest(logged).workers() == candidates.wanted())
+                .isPresent();
+        return isScheduled ? 0 : doubtedSinceMillis;
+    }
+
+    private boolean followLoad() {
+        int floor = scheduled().map(Schedule.Change::workers).orElse(0);
+        int advice = load.map(policy -> policy.advise(context.nanos(), candidates.wanted(), floor))
+                .orElse(candidates.wanted());
+        if (advice == candidates.wanted() || (advice < candidates.wanted() && !isSettled())) {
+            return false;
+        }
+        resize("load", advice);
+        return true;
+    }
+
+    /** Spares that are still cold are left for later. */
+    private void resize(String cause, int wanted) {
+        long sizedMillis = state.plan().sizedMillis();
+        plans.enactWhenIntroduced(() -> {
+            List<Term> workers = Stream.of(
+                            candidates.staying(),
+                            candidates.idle(Role.LEAVING, Readiness.WARM),
+                            candidates.idle(Role.SPARE, Readiness.WARM))
+                    .flatMap(terms -> candidates.byId(terms).stream())
+                    .limit(wanted)
+                    .toList();
+            boolean overruled = state.plan().sizedMillis() != sizedMillis;
+            return overruled || (workers.isEmpty() && !candidates.active().isEmpty())
+                    ? Optional.empty()
+                    : Optional.of(plans.proposer().balance(cause + ": rescale to " + wanted, wanted, workers));
+        });
+    }
+
+    private Optional<Schedule.Change> scheduled() {
+        return scaling.schedule().map(schedule -> schedule.latest(wallMillis()));
+    }
+
+    /** More workers would not help a sick broker, and a range whose release is stuck behind it stands still. */
+    private boolean isAnyCommitStuck() {
+        long limitMillis = context.settings().failureTimeout().toMillis() / 2;
+        return candidates.active().stream()
+                .flatMap(term -> roster.reportOf(term).stream())
+                .anyMatch(report -> report.stalledMillis() > limitMillis
+                        || !report.stuckOutputs().isEmpty());
+    }
+
+    private boolean isSettled() {
+        return state.tenures().stream().allMatch(tenure -> tenure.isCurrent() && roster.hasLanded(tenure));
+    }
+
+    private long wallMillis() {
+        return context.ports().loop().wallMillis();
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Who is there to take ranges. */
+final class Candidates {
+    private static final Comparator<Member> W2_BEFORE_W10 =
+            Comparator.comparingInt((Member member) -> member.id().length()).thenComparing(Member::id);
+
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+
+    Candidates(ControlState state, HeartbeatTracker roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    /** Workers that are still leaving come first, because they have the state. */
+    List<Term> forRescale(int wanted) {
+        List<Term> workers = fill(staying(), wanted, List.of(Role.LEAVING, Role.SPARE));
+        return workers.isEmpty() ? active() : workers;
+    }
+
+    /** Some workers, oldest first, cut down to a number or made up to it from other roles, the warm before the cold. */
+    List<Term> fill(List<Term> workers, int wanted, List<Role> roles) {
+        Stream<Term> others = roles.stream()
+                .flatMap(role -> Stream.of(idle(role, Readiness.WARM), idle(role, Readiness.WARMING)))
+                .flatMap(List::stream);
+        return Stream.concat(workers.stream(), others).limit(wanted).toList();
+    }
+
+    /** Those of a role other than active that could be given ranges. One that is not fit is among them only if nobody is. */
+    List<Term> idle(Role role, Readiness stance) {
+        boolean canChoose = roster.isAnyFit();
+        return withRole(role)
+                .filter(member -> !state.isDismissed(member) && !state.isOutdated(member) && !needsASecond(member))
+                .map(Member::term)
+                .filter(term -> roster.isResponsive(term) && roster.stanceOf(term) == stance)
+                .filter(term -> !roster.hasWrongStore(term) && (!canChoose || roster.isFit(term)))
+                .toList();
+    }
+
+    /** Says so if a spare is kept idle because it {@linkplain #needsASecond needs a second}. */
+    Optional<String> heldBack() {
+        return withRole(Role.SPARE)
+                .filter(member -> roster.isAlive(member.term()) && !state.isOutdated(member) && needsASecond(member))
+                .findFirst()
+                .map(member ->
+                        member.id() + " is given no ranges, since no other worker could read what it would write,"
+                                + " and take over if it died; start a second with the new code");
+    }
+
+    /**
+     * Whether it would begin a one-way upgrade with nobody to take over if it died. That is allowed only in a job of one worker, if
+     * the job is short of workers, or if no old worker could do the work instead.
+     */
+    private boolean needsASecond(Member newcomer) {
+        JobSchema schema = newcomer.code().schema();
+        if (wanted() <= 1
+                || state.oneOfEachSchema().count() == 1
+                || state.provenance().writers().contains(schema)) {
+            return false;
+        }
+        List<JobSchema> writers = state.provenance().with(newcomer.code()).writers();
+        List<Term> staying = staying();
+        return staying.size() >= wanted()
+                && staying.stream().anyMatch(term -> !isOutdated(term) && roster.isFit(term))
+                && state.members().stream()
+                        .filter(other -> !other.term().equals(newcomer.term()) && roster.isAlive(other.term()))
+                        .filter(other ->
+                                !state.isDismissed(other) && roster.stanceOf(other.term()) != Readiness.STOPPING)
+                        .map(other -> other.code().schema())
+                        .distinct()
+                        .allMatch(other -> Compatibility.ofState(other, writers).isPresent());
+    }
+
+    List<Term> active() {
+        return withRole(Role.ACTIVE).map(Member::term).filter(roster::isAlive).toList();
+    }
+
+    /**
+     * The active workers that are not stopping. One whose store has become the wrong one is left out, so that the next plan takes its
+     * ranges rather than give it more, unless none is better off.
+     */
+    List<Term> staying() {
+        List<Term> willing = active().stream()
+                .filter(term -> roster.stanceOf(term) != Readiness.STOPPING)
+                .toList();
+        List<Term> able =
+                willing.stream().filter(term -> !hasLostTheStore(term)).toList();
+        return able.isEmpty() ? willing : able;
+    }
+
+    /**
+     * The leader must have replaced the marker twice since the worker last found it. If the store itself has been emptied, nodes
+     * notice one after another, and moving ranges among them would gain nothing.
+     */
+    private boolean hasLostTheStore(Term term) {
+        long latest = state.storeMarker().map(StoreMarker::number).orElse(0L);
+        return roster.hasWrongStore(term)
+                && roster.reportOf(term)
+                        .flatMap(report -> report.store().found())
+                        .filter(found -> found.number() + 2 <= latest)
+                        .isPresent();
+    }
+
+    /** In any role. */
+    Set<Term> stopping() {
+        return state.members().stream()
+                .map(Member::term)
+                .filter(term -> roster.stanceOf(term) == Readiness.STOPPING && roster.isAlive(term))
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether every term that is not being fenced has reported to this leader. */
+    boolean hasHeardFromAll() {
+        return state.members().stream()
+                .map(Member::term)
+                .allMatch(term -> !roster.isAlive(term) || roster.reportOf(term).isPresent());
+    }
+
+    boolean isOutdated(Term term) {
+        return state.isOutdated(state.member(term));
+    }
+
+    boolean hasOrphans() {
+        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.isAlive(tenure.owner()));
+    }
+
+    int wanted() {
+        return state.plan().wantedWorkers();
+    }
+
+    /** So that a policy's shrink releases the same workers that a StatefulSet then removes. */
+    List<Term> byId(List<Term> terms) {
+        return terms.stream()
+                .map(state::member)
+                .sorted(W2_BEFORE_W10)
+                .map(Member::term)
+                .toList();
+    }
+
+    private Stream<Member> withRole(Role role) {
+        return state.members().stream().filter(member -> member.role() == role);
+    }
+}

@@ -1,0 +1,246 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.autoscale.Debouncer;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.Admissions;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Readiness;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Follows workers as they fail, stop and join. Ranges with no owner get one at once. Otherwise the job is running meanwhile, so
+ * those that stop or join together are gathered into one plan.
+ */
+final class JoinsAndLeaves {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Plans plans;
+    private final Candidates candidates;
+    private final Proposer proposer;
+    private final SharedFailover sharedFailover;
+    private final Admissions admissions;
+    private final boolean useAllWorkers;
+    private final BiConsumer<Member, String> fence;
+    private final Debouncer<Term> stops;
+    private final Debouncer<Term> joins;
+    private final Map<Term, Long> toldToQuitNanos = new HashMap<>();
+    private final long inheritedPlan;
+    private boolean mayHaveInheritedAnIdleWorker = true;
+
+    JoinsAndLeaves(
+            LeaderContext context,
+            Plans plans,
+            Admissions admissions,
+            boolean useAllWorkers,
+            BiConsumer<Member, String> fence) {
+        this.context = context;
+        this.state = context.state();
+        this.plans = plans;
+        this.candidates = plans.candidates();
+        this.proposer = plans.proposer();
+        this.sharedFailover = plans.sharedFailover();
+        this.admissions = admissions;
+        this.useAllWorkers = useAllWorkers;
+        this.fence = fence;
+        this.inheritedPlan = state.plan().number();
+        Duration unit = context.settings().failureTimeout();
+        this.stops = new Debouncer<>(unit, unit.multipliedBy(7));
+        this.joins = new Debouncer<>(unit.multipliedBy(2), unit.multipliedBy(20));
+    }
+
+    void tick() {
+        Set<Term> stopping = candidates.stopping();
+        // A spare has nothing to hand over, and a fence tells it so.
+        letGo(stopping, Role.SPARE, "it is stopping");
+        List<Term> staying = candidates.staying();
+        boolean allStopping = stops.isComplete(Set.copyOf(having(stopping, Role.ACTIVE)), false, context.nanos());
+        List<Term> warm = candidates.idle(Role.SPARE, Readiness.WARM);
+        boolean moreComing = !candidates.idle(Role.SPARE, Readiness.WARMING).isEmpty();
+        boolean vacancies = staying.size() < room();
+        boolean allJoined = joins.isComplete(vacancies ? Set.copyOf(warm) : Set.of(), moreComing, context.nanos());
+        toldToQuitNanos.keySet().retainAll(stopping);
+        if (!stopping.isEmpty() && staying.isEmpty() && anyone(1).isEmpty()) {
+            if (candidates.hasHeardFromAll()
+                    && haveQuit(having(stopping, Role.ACTIVE))
+                    && (allStopping || candidates.active().isEmpty())) {
+                letGo(stopping, Role.ACTIVE, "it is stopping, and no worker is left to take its ranges");
+                letGo(stopping, Role.LEAVING, "it is stopping, and no worker is left to take its state");
+            }
+        } else if (candidates.hasOrphans()) {
+            rehome(staying);
+        } else if (!having(stopping, Role.ACTIVE).isEmpty()) {
+            if (allStopping) {
+                plans.enactWhenIntroduced(this::drain);
+            }
+        } else if (staying.size() > room()) {
+            plans.enactWhenIntroduced(this::surplus);
+        } else if (vacancies && !sharedFailover.isUnderWay(staying)) {
+            fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
+        }
+        if (mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
+            mayHaveInheritedAnIdleWorker = shareWithIdleWorkers().isPresent();
+            plans.enactWhenIntroduced(this::shareWithIdleWorkers);
+        }
+    }
+
+    private void fillVacancies(List<Term> staying, boolean isWorthAPlan) {
+        if (plans.isHurried() && !useAllWorkers) {
+            List<Term> workers = candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
+            if (workers.size() > staying.size() && (workers.size() == candidates.wanted() || admissions.isQuiet())) {
+                plans.enact(joined(workers), true);
+            }
+        } else if (isWorthAPlan) {
+            plans.enactWhenIntroduced(this::growth);
+        }
+    }
+
+    private void rehome(List<Term> staying) {
+        if (staying.isEmpty()) {
+            List<Term> workers = anyone(room());
+            if (!workers.isEmpty() && (workers.size() == room() || admissions.isQuiet())) {
+                plans.enact(joined(workers), true);
+            }
+        } else if (staying.stream().allMatch(candidates::isOutdated)) {
+            // None of them may take what newer code has held, so somebody else must, even if that makes one too many.
+            int count = Math.max(staying.size() + 1, candidates.wanted());
+            List<Term> workers = candidates.fill(staying, count, List.of(Role.SPARE, Role.LEAVING));
+            plans.enact(proposer.failover(workers, workers).wanting(wantedWith(workers)), true);
+        } else {
+            // An outdated worker is given none of the lost ranges, so it cannot share them.
+            boolean isShared =
+                    staying.stream().noneMatch(candidates::isOutdated) && sharedFailover.beginIfWorthIt(staying);
+            int count = isShared ? staying.size() : Math.max(staying.size(), candidates.wanted());
+            Proposal.Change failover = proposer.failover(staying, candidates.fill(staying, count, List.of(Role.SPARE)));
+            plans.enact(failover.wanting(wantedWith(failover.workers())), !isShared);
+        }
+    }
+
+    /** The job still wants as many workers, so one that restarts takes its share back. */
+    private Optional<Proposal.Change> drain() {
+        List<Term> staying = candidates.staying();
+        List<Term> leaving = having(candidates.stopping(), Role.ACTIVE);
+        List<Term> workers = staying.isEmpty()
+                ? anyone(candidates.wanted())
+                : candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
+        if (leaving.isEmpty() || workers.isEmpty()) {
+            return Optional.empty();
+        }
+        String who =
+                leaving.size() == 1 ? state.member(leaving.getFirst()).id() + " is" : leaving.size() + " workers are";
+        return Optional.of(proposer.balance(who + " stopping", wantedWith(workers), workers));
+    }
+
+    /**
+     * A leader can die between replacing a worker and fencing it. If that worker then reports to the next leader, the job has one
+     * too many. Until all have reported, the one too many may well be dead.
+     */
+    private Optional<Proposal.Change> surplus() {
+        List<Term> staying = candidates.staying();
+        if (staying.size() <= room() || !candidates.hasHeardFromAll()) {
+            return Optional.empty();
+        }
+        Set<Term> owners = owners();
+        List<Term> workers = staying.stream()
+                .sorted(Comparator.comparing((Term term) -> !owners.contains(term))
+                        .thenComparing(candidates::isOutdated))
+                .limit(room())
+                .toList();
+        return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), workers));
+    }
+
+    /**
+     * If no spare took the place of such a worker, the job has as many as it wants, but that one owns nothing. An operator's merge
+     * can leave a worker with nothing too, and is not undone.
+     */
+    private Optional<Proposal.Change> shareWithIdleWorkers() {
+        List<Term> staying = candidates.staying();
+        Set<Term> owners = owners();
+        boolean onlyFailovers =
+                state.plan().number() == inheritedPlan || state.plan().reason().equals(Proposer.FAILOVER);
+        if (!onlyFailovers
+                || state.plan().reason().startsWith(Proposer.MERGE)
+                || candidates.hasOrphans()
+                || staying.size() > room()
+                || !staying.equals(candidates.active())
+                || staying.stream().allMatch(term -> owners.contains(term) || candidates.isOutdated(term))) {
+            return Optional.empty();
+        }
+        return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), staying))
+                .filter(change -> change.layout().stream().anyMatch(placement -> !owners.contains(placement.owner())));
+    }
+
+    private Set<Term> owners() {
+        return state.tenures().stream()
+                .filter(EpochState::isCurrent)
+                .map(EpochState::owner)
+                .collect(Collectors.toSet());
+    }
+
+    private Optional<Proposal.Change> growth() {
+        List<Term> staying = candidates.staying();
+        List<Term> workers = Stream.concat(staying.stream(), candidates.idle(Role.SPARE, Readiness.WARM).stream())
+                .limit(room())
+                .toList();
+        return workers.size() > staying.size() ? Optional.of(joined(workers)) : Optional.empty();
+    }
+
+    private Proposal.Change joined(List<Term> workers) {
+        String count = workers.size() + (useAllWorkers ? "" : " of " + candidates.wanted());
+        return proposer.balance(count + " workers are here", wantedWith(workers), workers);
+    }
+
+    private List<Term> anyone(int most) {
+        return candidates.fill(List.of(), most, List.of(Role.SPARE, Role.LEAVING));
+    }
+
+    private int room() {
+        return useAllWorkers ? Integer.MAX_VALUE : candidates.wanted();
+    }
+
+    private int wantedWith(List<Term> workers) {
+        return useAllWorkers ? workers.size() : candidates.wanted();
+    }
+
+    private List<Term> having(Set<Term> terms, Role role) {
+        return terms.stream()
+                .filter(term -> state.member(term).role() == role)
+                .sorted()
+                .toList();
+    }
+
+    /**
+     * Tells the last workers to publish what they have, and says whether they have had the time. The controllers may be stopped as
+     * soon as those have exited, and days later Kafka may be unable to tell a finisher whether a last batch was written.
+     */
+    private boolean haveQuit(List<Term> last) {
+        for (Term term : last) {
+            Member member = state.member(term);
+            if (toldToQuitNanos.putIfAbsent(term, context.nanos()) == null) {
+                context.exchange()
+                        .send(
+                                member.address(),
+                                new Message.Quit(member.admission().nonce()));
+            }
+        }
+        long graceNanos = context.settings().failureTimeout().toNanos() / 2;
+        return toldToQuitNanos.values().stream().allMatch(told -> context.nanos() - told >= graceNanos);
+    }
+
+    private void letGo(Set<Term> stopping, Role role, String why) {
+        having(stopping, role).forEach(term -> fence.accept(state.member(term), why));
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.Admissions;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Verdict;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Wires the three causes of a plan to {@link Plans}, and is all that the rest of the leader sees of them. */
+public final class Planning {
+    private final Plans plans;
+    private final CommandQueue orders;
+    private final JoinsAndLeaves joinsAndLeaves;
+    private final Autoscaler autopilot;
+
+    /** @param fence ends a worker's term, for a reason */
+    public Planning(
+            LeaderContext context,
+            HeartbeatTracker roster,
+            Admissions admissions,
+            Scaling scaling,
+            BiConsumer<Member, String> fence) {
+        ConnectionWarmup introductions = new ConnectionWarmup(context, roster);
+        this.plans = new Plans(context, roster, introductions, scaling.useAllWorkers());
+        this.orders = new CommandQueue(plans, introductions);
+        this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, scaling.useAllWorkers(), fence);
+        this.autopilot = new Autoscaler(context, roster, plans, scaling);
+    }
+
+    /** Sets the scaling policies going. */
+    public void start() {
+        autopilot.start();
+    }
+
+    /** Plans for the workers that have failed, stopped or joined. */
+    public void tick() {
+        joinsAndLeaves.tick();
+    }
+
+    public void take(Request.Order order, Consumer<Verdict> then) {
+        orders.take(order, then);
+    }
+
+    /** Gives each of these current epochs a successor with the same keys and the same owner. */
+    public void renew(List<EpochState> tenures, String reason) {
+        plans.renew(tenures, reason);
+    }
+
+    public Verdict preview(Command command) {
+        return plans.preview(command);
+    }
+
+    public List<String> problems() {
+        return plans.candidates().heldBack().stream().toList();
+    }
+
+    public JobStatus.Capacity capacity() {
+        return autopilot.capacity();
+    }
+}

@@ -1,0 +1,198 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.Placement;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Amounts;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Verdict;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts proposals into the control log as plans, and carries out each order only once. */
+final class Plans {
+    private static final Logger LOG = LoggerFactory.getLogger(Plans.class);
+
+    private static final int REMEMBERED_ORDERS = 256;
+
+    /** By which the clocks of two sound controllers may differ. */
+    private static final long MOST_SKEW_MILLIS = 10_000;
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Candidates candidates;
+    private final Proposer proposer;
+    private final ConnectionWarmup introductions;
+    private final Holdings holdings;
+    private final SharedFailover sharedFailover;
+    private final LinkedHashMap<Long, Verdict> verdicts = new LinkedHashMap<>();
+    private long lastOrder;
+    private boolean hurried = true;
+    private boolean introducing;
+
+    Plans(LeaderContext context, HeartbeatTracker roster, ConnectionWarmup introductions, boolean useAllWorkers) {
+        this.context = context;
+        this.state = context.state();
+        this.candidates = new Candidates(state, roster);
+        this.introductions = introductions;
+        this.holdings = new Holdings(state, roster);
+        this.sharedFailover = new SharedFailover(context, roster, holdings);
+        this.proposer = new Proposer(state, roster, candidates, holdings, useAllWorkers);
+        this.lastOrder = state.plan().order();
+        verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0, 0));
+    }
+
+    boolean hasCarriedOut(Request.Order order) {
+        return verdicts.containsKey(order.nonce());
+    }
+
+    /** The layout that a rescale will have, unless the workers or the plan change first. */
+    List<Placement> foreseeRescale(int wanted) {
+        return proposer.foresee(candidates.forRescale(Math.max(0, wanted)));
+    }
+
+    Verdict preview(Command command) {
+        return new DryRun(state, holdings, proposer).of(command);
+    }
+
+    Verdict carryOut(Request.Order order) {
+        if (verdicts.size() > REMEMBERED_ORDERS) {
+            verdicts.pollFirstEntry();
+        }
+        return verdicts.computeIfAbsent(order.nonce(), nonce -> {
+            lastOrder = nonce;
+            return switch (proposer.of(order.command())) {
+                case Proposal.Change change -> enact(change, true);
+                case Proposal.Impossible(String reason) -> new Verdict.Refused(reason);
+            };
+        });
+    }
+
+    /**
+     * For a plan that can wait until its new owners have reached their sources. It is proposed again after that, since anything
+     * may have happened. One waits at a time, so whoever wants another has to ask again.
+     */
+    void enactWhenIntroduced(Supplier<Optional<Proposal.Change>> proposal) {
+        if (introducing) {
+            return;
+        }
+        proposal.get().ifPresent(first -> {
+            proposer.remember(first);
+            if (UpgradeRule.enforce(state, first) instanceof Proposal.Impossible) {
+                return;
+            }
+            introducing = true;
+            introductions.make(first.layout(), () -> {
+                introducing = false;
+                proposal.get().ifPresent(change -> enact(change, false));
+            });
+        });
+    }
+
+    /** Whether vacancies come from a failure or from an operator's order, so that even a cold worker is better than none. */
+    boolean isHurried() {
+        return hurried;
+    }
+
+    /** Whether the job's last sizing seems to lie well ahead, so that either this clock is wrong or that one was. */
+    boolean isSizedInTheFuture() {
+        return state.plan().sizedMillis() > context.ports().loop().wallMillis() + MOST_SKEW_MILLIS;
+    }
+
+    boolean movesAnything(Proposal.Change change) {
+        return !change.layout().stream().allMatch(holdings::has);
+    }
+
+    Candidates candidates() {
+        return candidates;
+    }
+
+    Proposer proposer() {
+        return proposer;
+    }
+
+    SharedFailover sharedFailover() {
+        return sharedFailover;
+    }
+
+    Verdict enact(Proposal.Change change, boolean inAHurry) {
+        hurried = inAHurry;
+        return switch (UpgradeRule.enforce(state, change)) {
+            case Proposal.Change safe -> log(safe);
+            case Proposal.Impossible(String reason) -> new Verdict.Refused(reason);
+        };
+    }
+
+    void renew(List<EpochState> tenures, String reason) {
+        List<ControlEvent.Move> moves = new ArrayList<>();
+        for (EpochState tenure : tenures) {
+            moves.add(
+                    new ControlEvent.Move(new Epoch(state.nextEpoch() + moves.size()), tenure.range(), tenure.owner()));
+            holdings.expect(moves.getLast());
+        }
+        ControlEvent.Plan last = state.plan();
+        long nowMillis = context.ports().loop().wallMillis();
+        ControlEvent.Plan plan = new ControlEvent.Plan(
+                last.number() + 1, reason, nowMillis, last.wantedWorkers(), last.sizedMillis(), lastOrder);
+        LOG.info("Plan {} ({}): {} ranges begin new epochs on the same workers", plan.number(), reason, moves.size());
+        context.decisions().decide(new ControlEvent.Planned(plan, List.of(), List.of(), moves));
+    }
+
+    private Verdict log(Proposal.Change change) {
+        List<ControlEvent.Move> moves = new ArrayList<>();
+        long movedBytes = 0;
+        for (Placement placement : change.layout()) {
+            if (!holdings.has(placement)) {
+                ControlEvent.Move move = new ControlEvent.Move(
+                        new Epoch(state.nextEpoch() + moves.size()), placement.range(), placement.owner());
+                moves.add(move);
+                movedBytes += holdings.expect(move);
+            }
+        }
+        Set<Term> before = new TreeSet<>(candidates.active());
+        Set<Term> after = new TreeSet<>(change.workers());
+        long nowMillis = context.ports().loop().wallMillis();
+        long sizedMillis = state.plan().sizedMillis();
+        long nextSizedMillis = isSizedInTheFuture() ? nowMillis : Math.max(nowMillis, sizedMillis + 1);
+        ControlEvent.Plan plan = new ControlEvent.Plan(
+                state.plan().number() + 1,
+                change.reason(),
+                nowMillis,
+                change.wanted(),
+                change.wanted() == candidates.wanted() ? sizedMillis : nextSizedMillis,
+                lastOrder);
+        LOG.info(
+                "Plan {} ({}): {} ranges, {}% of the keys and {} move; {} workers",
+                plan.number(),
+                change.reason(),
+                moves.size(),
+                Math.round(1e4 * holdings.shareMovedBy(moves)) / 100.0,
+                Amounts.bytes(movedBytes),
+                after.size());
+        context.decisions()
+                .decide(new ControlEvent.Planned(
+                        plan,
+                        after.stream().filter(term -> !before.contains(term)).toList(),
+                        Stream.concat(
+                                        before.stream().filter(term -> !after.contains(term)),
+                                        change.alsoReleased().stream())
+                                .toList(),
+                        moves));
+        return new Verdict.Planned(
+                plan.number(), moves.size(), movedBytes, Math.max(0, change.wanted() - after.size()));
+    }
+}

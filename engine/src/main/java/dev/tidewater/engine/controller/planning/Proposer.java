@@ -1,0 +1,198 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.controller.placement.Interleaving;
+import dev.tidewater.engine.controller.placement.KeyGroupAlignment;
+import dev.tidewater.engine.controller.placement.Placement;
+import dev.tidewater.engine.controller.placement.Planner;
+import dev.tidewater.engine.controller.placement.StageBalancer;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.JobTopology;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Works out what each command would do, and changes nothing. */
+final class Proposer {
+    static final String FAILOVER = "failover";
+    static final String MERGE = "merge";
+
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final Candidates candidates;
+    private final Holdings holdings;
+    private final boolean useAllWorkers;
+    private @Nullable Forecast forecast;
+
+    /** A layout that new owners have prepared for. Planned again a moment later, it could come out quite differently. */
+    private record Forecast(long afterPlan, List<Term> workers, List<Placement> layout) {}
+
+    Proposer(
+            ControlState state,
+            HeartbeatTracker roster,
+            Candidates candidates,
+            Holdings holdings,
+            boolean useAllWorkers) {
+        this.useAllWorkers = useAllWorkers;
+        this.state = state;
+        this.roster = roster;
+        this.candidates = candidates;
+        this.holdings = holdings;
+    }
+
+    Proposal of(Command command) {
+        return switch (command) {
+            case Command.Rescale(int workers) -> rescale(workers);
+            case Command.Drain(String worker) when findAlive(worker).isEmpty() -> nothingToDrain(worker);
+            case Command _
+            when candidates.active().isEmpty() || candidates.hasOrphans() ->
+                new Proposal.Impossible("some ranges have no owner just now; try again when the job is running");
+            case Command.Drain(String worker) -> drain(worker);
+            case Command.Split(Optional<String> range) -> split(range);
+            case Command.Merge(Optional<Long> partition) -> merge(partition);
+            case Command.Rebalance _ -> balance("rebalance", candidates.wanted(), candidates.active());
+        };
+    }
+
+    /** The layout that these workers will have, unless they or the plan change first. */
+    List<Placement> foresee(List<Term> workers) {
+        List<Placement> layout = layoutFor(workers);
+        forecast = new Forecast(state.plan().number(), workers, layout);
+        return layout;
+    }
+
+    /** Has the same workers get the same layout again, unless the plan changes first. */
+    void remember(Proposal.Change change) {
+        forecast = new Forecast(state.plan().number(), change.workers(), change.layout());
+    }
+
+    /** Of the available workers that are not staying anyway, only those that get ranges become active. */
+    Proposal.Change failover(List<Term> staying, List<Term> available) {
+        List<Placement> layout = grained(new Interleaving(partitionCounts())
+                .plan(holdings.current(), current -> Planner.rehome(current, available)));
+        Set<Term> used = new HashSet<>(staying);
+        layout.forEach(placement -> used.add(placement.owner()));
+        List<Term> workers = available.stream().filter(used::contains).toList();
+        return new Proposal.Change(FAILOVER, candidates.wanted(), workers, List.of(), layout);
+    }
+
+    Proposal.Change balance(String reason, int wanted, List<Term> workers) {
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers));
+    }
+
+    private Proposal rescale(int wanted) {
+        if (wanted < 1) {
+            return new Proposal.Impossible("a job needs at least one worker");
+        }
+        if (useAllWorkers
+                && candidates
+                                .fill(candidates.staying(), Integer.MAX_VALUE, List.of(Role.SPARE))
+                                .size()
+                        > wanted) {
+            return new Proposal.Impossible(
+                    "this job uses every worker that joins; to shrink it, stop some with SIGTERM");
+        }
+        return balance("rescale to " + wanted, wanted, candidates.forRescale(wanted));
+    }
+
+    private Optional<Member> findAlive(String id) {
+        return state.members().stream()
+                .filter(it -> it.id().equals(id) && roster.isAlive(it.term()))
+                .findFirst();
+    }
+
+    private Proposal nothingToDrain(String id) {
+        return new Proposal.Impossible(
+                state.members().stream().anyMatch(it -> it.id().equals(id))
+                        ? id
+                                + " has failed and is being fenced, so it needs no drain; its ranges fail over by themselves"
+                        : "no worker is called " + id
+                                + " now; if one was, it has left or been fenced. The status lists the workers");
+    }
+
+    private Proposal drain(String id) {
+        Term drained = findAlive(id).orElseThrow().term();
+        List<Term> active = candidates.active();
+        if (!active.contains(drained)) {
+            return new Proposal.Change("drain " + id, candidates.wanted(), active, List.of(drained), List.of());
+        }
+        List<Term> workers = candidates.fill(active, active.size() + 1, List.of(Role.SPARE)).stream()
+                .filter(term -> !term.equals(drained))
+                .toList();
+        Optional<String> heldBack = candidates.heldBack().filter(_ -> workers.size() < active.size());
+        if (heldBack.isPresent()) {
+            return new Proposal.Impossible(heldBack.get());
+        }
+        if (workers.isEmpty()) {
+            return new Proposal.Impossible(id + " is the only worker; start another first");
+        }
+        int wanted = workers.size() < active.size()
+                ? Math.max(workers.size(), candidates.wanted() - 1)
+                : candidates.wanted();
+        return balance("drain " + id, wanted, workers);
+    }
+
+    private Proposal split(Optional<String> name) {
+        List<Holding> current = holdings.current();
+        Optional<Holding> chosen = current.stream()
+                .filter(holding -> name.map(holding.range().toString()::equals).orElse(true))
+                .max(Comparator.comparingLong(holding ->
+                        holding.load().stream().mapToLong(Long::longValue).sum()));
+        if (chosen.isEmpty()) {
+            return new Proposal.Impossible("no range is called " + name.orElse("") + "; the status lists them");
+        }
+        Range range = chosen.get().range();
+        List<Placement> layout;
+        try {
+            layout = grained(Planner.split(current, candidates.active(), range));
+        } catch (IllegalArgumentException e) {
+            return new Proposal.Impossible(String.valueOf(e.getMessage()));
+        }
+        return new Proposal.Change("split " + range, candidates.wanted(), candidates.active(), List.of(), layout);
+    }
+
+    private Proposal merge(Optional<Long> partition) {
+        int partitions = state.layout().inputPartitions();
+        if (partition.filter(index -> index < 0 || index >= partitions).isPresent()) {
+            return new Proposal.Impossible("the partitions are 0 to " + (partitions - 1));
+        }
+        List<Placement> layout = Planner.merge(
+                holdings.current(), partition.stream().mapToInt(Long::intValue).findFirst());
+        return new Proposal.Change(
+                partition.map(index -> MERGE + " p" + index).orElse(MERGE),
+                candidates.wanted(),
+                candidates.active(),
+                List.of(),
+                layout);
+    }
+
+    private List<Placement> layoutFor(List<Term> workers) {
+        if (forecast != null
+                && forecast.afterPlan() == state.plan().number()
+                && forecast.workers().equals(workers)) {
+            return forecast.layout();
+        }
+        return workers.isEmpty()
+                ? List.of()
+                : grained(StageBalancer.balance(holdings.current(), workers, partitionCounts()));
+    }
+
+    private List<Integer> partitionCounts() {
+        return state.layout().inputs().stream()
+                .map(JobTopology.Input::partitions)
+                .toList();
+    }
+
+    private List<Placement> grained(List<Placement> layout) {
+        return KeyGroupAlignment.of(layout, state.layout()::hasTimers);
+    }
+}

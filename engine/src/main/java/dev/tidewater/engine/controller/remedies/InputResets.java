@@ -1,0 +1,128 @@
+package dev.tidewater.engine.controller.remedies;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.planning.Planning;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Report;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Moves the offsets of a stage's partitions. A reset is logged together with a plan that gives every range of those
+ * partitions a new epoch, and takes effect as that epoch starts, so moves, joins and failovers need know nothing of it.
+ */
+final class InputResets {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final Planning planning;
+
+    InputResets(LeaderContext context, HeartbeatTracker roster, Planning planning) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.planning = planning;
+    }
+
+    /** What the owners of all a partition's ranges say of them; or nothing, unless each has a live owner that has begun. */
+    List<RangeStatus> rangesOf(int stage, int partition) {
+        List<EpochState> tenures = tenuresOf(stage, partition).toList();
+        List<RangeStatus> begun = tenures.stream()
+                .filter(tenure -> roster.isAlive(tenure.owner()))
+                .flatMap(tenure -> roster.statusOf(tenure).stream())
+                .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
+                .toList();
+        return begun.size() == tenures.size() ? begun : List.of();
+    }
+
+    /** The partitions, as the job numbers them, that some owner finds truncated. */
+    Set<Integer> reportedTruncated() {
+        Set<Integer> partitions = new TreeSet<>();
+        for (Member member : state.members()) {
+            for (RangeStatus range :
+                    roster.reportOf(member.term()).map(Report::ranges).orElse(List.of())) {
+                if (range.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
+                    partitions.add(range.range().partition());
+                }
+            }
+        }
+        return partitions;
+    }
+
+    /** A savepoint would pair offsets from before a reset with the topic id from after it. */
+    boolean mustWait() {
+        return state.savingUnderWay().isPresent();
+    }
+
+    /** Is good only until the next decision. */
+    InputState.Reset of(int partition, long from, long until, long to) {
+        return new InputState.Reset(partition, new Epoch(state.nextEpoch()), from, until, to);
+    }
+
+    /**
+     * Every range of these partitions must have a live owner.
+     *
+     * @param stillUnread whether the job has yet to consume anything from them
+     */
+    void decide(int stage, TopicId topicId, List<InputState.Reset> resets, boolean stillUnread, String reason) {
+        InputState before = state.layout().inputs().get(stage).state();
+        Set<Integer> partitions =
+                resets.stream().map(InputState.Reset::partition).collect(Collectors.toSet());
+        InputState after = new InputState(
+                topicId,
+                Stream.concat(
+                                before.unread().stream().filter(position -> !partitions.contains(position.partition())),
+                                resets.stream()
+                                        .filter(_ -> stillUnread)
+                                        .map(reset -> new InputState.Position(reset.partition(), reset.to())))
+                        .toList(),
+                before.truncated().stream()
+                        .filter(partition -> !partitions.contains(partition))
+                        .toList(),
+                Stream.concat(
+                                before.resets().stream()
+                                        .filter(reset ->
+                                                !partitions.contains(reset.partition()) || isNeeded(stage, reset)),
+                                resets.stream())
+                        .toList(),
+                // After a lost tail, or in another topic, new records may have those offsets.
+                before.backlogEnds().stream()
+                        .filter(end -> resets.stream()
+                                .noneMatch(reset ->
+                                        reset.partition() == end.partition() && reset.until() == Long.MAX_VALUE))
+                        .toList(),
+                before.awaits(),
+                List.of());
+        context.decisions().decide(new ControlEvent.InputChanged(stage, after));
+        planning.renew(
+                resets.stream()
+                        .flatMap(reset -> tenuresOf(stage, reset.partition()))
+                        .toList(),
+                reason);
+    }
+
+    private boolean isNeeded(int stage, InputState.Reset reset) {
+        return state.overlapping(whole(stage, reset.partition()))
+                .anyMatch(tenure -> tenure.epoch().compareTo(reset.firstEpoch()) < 0);
+    }
+
+    private Stream<EpochState> tenuresOf(int stage, int partition) {
+        return state.currentIn(whole(stage, partition));
+    }
+
+    private Range whole(int stage, int partition) {
+        return Range.whole(state.layout().firstPartitionOf(stage) + partition);
+    }
+}

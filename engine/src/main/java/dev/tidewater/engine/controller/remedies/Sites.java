@@ -1,0 +1,56 @@
+package dev.tidewater.engine.controller.remedies;
+
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.JobTopology;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the ranges that a record or a timer may belong to, and how far they have come. */
+final class Sites {
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+
+    Sites(ControlState state, HeartbeatTracker roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    /** Offsets in reports are those of commits that count, so no later owner can come to the record again. */
+    boolean isPassed(CallSite site) {
+        return tenuresAt(site)
+                .allMatch(tenure -> roster.statusOf(tenure)
+                        .filter(status -> status.offset() > site.offset())
+                        .isPresent());
+    }
+
+    boolean isPassedByAny(CallSite site) {
+        return tenuresAt(site)
+                .flatMap(tenure -> roster.statusOf(tenure).stream())
+                .anyMatch(status -> status.offset() > site.offset());
+    }
+
+    Stream<EpochState> tenuresAt(CallSite site) {
+        return partitionOf(site).stream().boxed().flatMap(partition -> state.currentIn(Range.whole(partition)));
+    }
+
+    /** As the job numbers them. */
+    OptionalInt partitionOf(CallSite site) {
+        JobTopology layout = state.layout();
+        int index = site.partition().index();
+        return IntStream.range(0, layout.inputs().size())
+                .filter(stage -> {
+                    JobTopology.Input input = layout.inputs().get(stage);
+                    return input.stage().equals(site.stage())
+                            && input.topic().equals(site.partition().topic())
+                            && index >= 0
+                            && index < input.partitions();
+                })
+                .map(stage -> layout.firstPartitionOf(stage) + index)
+                .findFirst();
+    }
+}

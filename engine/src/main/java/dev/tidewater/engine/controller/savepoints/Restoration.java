@@ -1,0 +1,233 @@
+package dev.tidewater.engine.controller.savepoints;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.SchemaHistory;
+import dev.tidewater.engine.controller.storage.Site;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.CodecPrint;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.EarlierRelease;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a job from a savepoint. Its parts become the closed epochs that the first plan succeeds, so the first workers
+ * take them up as in a failover, however many they are, and process before any state has been copied.
+ */
+public final class Restoration {
+    private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
+
+    private Restoration() {}
+
+    static List<Savepoint.Input> inputsOf(Job job, JobTopology layout) {
+        return IntStream.range(0, job.stages().size())
+                .mapToObj(i -> {
+                    Stage<?, ?> stage = job.stages().get(i);
+                    return new Savepoint.Input(
+                            stage.name(),
+                            stage.input(),
+                            stage.isInternal(),
+                            layout.inputs().get(i).partitions(),
+                            Optional.of(layout.inputs().get(i).state().topicId()));
+                })
+                .toList();
+    }
+
+    /** Goes on only if the job could be created. */
+    public static void create(
+            LeaderContext context,
+            Site site,
+            Origin origin,
+            JobTopology layout,
+            List<Log.Extent> extents,
+            Runnable then) {
+        Ports ports = context.ports();
+        Consumer<String> refuse = why ->
+                origin.onRefused().accept("the job cannot start from savepoint " + origin.savepoint() + ": " + why);
+        new Backoff(ports.loop())
+                .<Optional<Catalog.Entry>>persist(
+                        answer -> ports.tasks()
+                                .submit(
+                                        Tasks.Kind.UPKEEP,
+                                        () -> new Catalog(ports.store()).find(origin.savepoint()),
+                                        context.obstacle().watching("read the savepoint to start from", answer)),
+                        entry -> {
+                            if (entry.filter(it -> it.condition() == Catalog.Condition.COMPLETE)
+                                    .isEmpty()) {
+                                refuse.accept(
+                                        entry.map(Catalog.Entry::problem).orElse("the store has none of that id"));
+                                return;
+                            }
+                            Savepoint savepoint = entry.get().manifest().orElseThrow();
+                            Consumer<Starts.Found> begin = found ->
+                                    GrownOutputs.noteIn(found.applyTo(layout), savepoint, ports.log(), restored -> {
+                                        decide(context, origin, savepoint, restored, found.parts());
+                                        found.skips()
+                                                .forEach(skip -> context.decisions()
+                                                        .decide(new ControlEvent.RemedyApplied(skip)));
+                                        keepTimeless(context, savepoint, layout, found.modes());
+                                        then.run();
+                                    });
+                            Repeats repeats = new Repeats(context, site, layout);
+                            obstacle(context.job(), origin, savepoint)
+                                    .ifPresentOrElse(
+                                            refuse,
+                                            () -> Starts.find(
+                                                    context, savepoint, origin, layout, extents, repeats, refuse,
+                                                    begin));
+                        });
+    }
+
+    private static void decide(
+            LeaderContext context, Origin origin, Savepoint savepoint, JobTopology layout, List<Checkpoint> parts) {
+        List<Checkpoint> starts = new ArrayList<>();
+        for (Checkpoint part : cutBetweenGrains(parts, layout)) {
+            starts.add(Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part)));
+        }
+        LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
+        context.decisions()
+                .decide(new ControlEvent.Restored(
+                        layout,
+                        starts,
+                        new SchemaHistory(
+                                Optional.of(savepoint.id()), writersOf(savepoint, origin), Optional.empty())));
+    }
+
+    /** In another topic the same offsets are other records. */
+    private static void keepTimeless(
+            LeaderContext context, Savepoint savepoint, JobTopology layout, List<StageStart.Mode> modes) {
+        List<String> stages =
+                savepoint.inputs().stream().map(Savepoint.Input::stage).toList();
+        for (Savepoint.Timeless record : savepoint.timeless()) {
+            int stage = stages.indexOf(record.stage());
+            if (modes.get(stage) == StageStart.Mode.RESUME) {
+                Partition partition = layout.locate(layout.firstPartitionOf(stage) + record.partition());
+                CallSite site = CallSite.ofRecord(record.stage(), partition, record.offset());
+                context.decisions().decide(new ControlEvent.CallHung(HungCall.timeless(site)));
+            }
+        }
+    }
+
+    /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. */
+    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, JobTopology layout) {
+        List<Checkpoint> cut = new ArrayList<>();
+        parts.stream()
+                .collect(Collectors.groupingBy(part -> part.range().partition(), TreeMap::new, Collectors.toList()))
+                .forEach((partition, own) -> {
+                    boolean cutsAGrain = own.stream()
+                            .map(part -> part.range().slice().from())
+                            .anyMatch(bound -> KeyGroups.nearestBound(bound) != bound);
+                    if (cutsAGrain && layout.hasTimers(partition)) {
+                        cut.add(Checkpoint.inherit(own.getFirst().epoch(), Range.whole(partition), own));
+                    } else {
+                        cut.addAll(own);
+                    }
+                });
+        return cut;
+    }
+
+    private static List<JobSchema> writersOf(Savepoint savepoint, Origin origin) {
+        return savepoint.writers().stream()
+                .map(writer -> writer.inheritedBy(origin.schema()))
+                .toList();
+    }
+
+    /** Makes sure, before the job's first plan, that its savepoint cannot be deleted from under it. */
+    public static void claim(
+            LeaderContext context, Site site, Optional<Origin> origin, long generation, Runnable then) {
+        ControlState state = context.state();
+        Optional<SavepointId> wanted = origin.map(Origin::savepoint);
+        if (wanted.isPresent() && !wanted.equals(state.provenance().origin())) {
+            origin.get()
+                    .onRefused()
+                    .accept("job " + context.topics().job() + " exists already, and did not start from savepoint "
+                            + wanted.get() + "; give the new job a name of its own");
+            return;
+        }
+        if (state.provenance().origin().isEmpty() || state.plan().number() > 0) {
+            then.run();
+            return;
+        }
+        SavepointId id = state.provenance().origin().get();
+        Ports ports = context.ports();
+        String instance = state.layout().instance();
+        Optional<StoreMarker> marker = state.storeMarker();
+        Repeats repeats = new Repeats(context, site, state.layout());
+        boolean needsConsent = origin.filter(it -> !it.allowRepeats()).isPresent();
+        // State that was moved to other partitions is in the job's own runs already.
+        boolean readsIt = state.tenures().stream()
+                .flatMap(tenure -> tenure.closing().stream())
+                .flatMap(start -> start.layers().stream())
+                .anyMatch(layer -> id.owns(layer.run()));
+        Tasks.Task<Optional<String>> task = () -> {
+            if (marker.isPresent()
+                    && !marker.get().isMetBy(ports.store().list(marker.get().prefix()))) {
+                throw new IOException("the store " + ports.store().location() + " is not the job's");
+            }
+            Catalog catalog = new Catalog(ports.store());
+            if (!readsIt && catalog.find(id).flatMap(Catalog.Entry::manifest).isEmpty()) {
+                return Optional.empty();
+            }
+            Optional<String> damage = readsIt ? catalog.claim(id, instance, generation) : Optional.empty();
+            if (damage.isPresent()) {
+                return Optional.of(": " + damage.get() + ". Mend the savepoint, or start another job under a new name");
+            }
+            return repeats.becomeHeir(id).filter(_ -> needsConsent).map(risk -> " from savepoint " + id + ": " + risk);
+        };
+        context.decisions()
+                .whenDurable(() -> new Backoff(ports.loop())
+                        .<Optional<String>>persist(
+                                answer -> ports.tasks()
+                                        .submit(
+                                                Tasks.Kind.UPKEEP,
+                                                task,
+                                                context.obstacle()
+                                                        .watching("claim the savepoint to start from", answer)),
+                                obstacle -> obstacle.map(why -> "the job cannot start" + why)
+                                        .ifPresentOrElse(
+                                                origin.map(Origin::onRefused).orElse(LOG::error), then)));
+    }
+
+    private static Optional<String> obstacle(Job job, Origin origin, Savepoint savepoint) {
+        List<String> stages = job.stages().stream().map(Stage::name).toList();
+        List<String> saved =
+                savepoint.inputs().stream().map(Savepoint.Input::stage).toList();
+        if (!stages.equals(saved)) {
+            return Optional.of(
+                    "it has the stages %s, but the savepoint has %s. A stage that is to read another topic must keep its name, with named(...)"
+                            .formatted(stages, saved));
+        }
+        List<JobSchema> writers = writersOf(savepoint, origin);
+        return Compatibility.ofState(origin.schema(), writers)
+                .or(() -> EarlierRelease.obstacleToChanged(origin.schema(), writers))
+                .or(() -> CodecPrint.obstacle(origin.schema(), writers));
+    }
+}

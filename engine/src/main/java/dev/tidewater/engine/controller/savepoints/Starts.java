@@ -1,0 +1,263 @@
+package dev.tidewater.engine.controller.savepoints;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Amounts;
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.SstName;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Works out the closed epochs that a job starts with from a savepoint. Every check comes before anything is written. */
+final class Starts {
+    private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
+    private static final int MAX_REWRITE_ATTEMPTS = 20;
+
+    /** @param skips for the control log, one for each stage that goes on without input that was lost */
+    record Found(List<Checkpoint> parts, List<AppliedRemedy> skips, List<StageStart.Mode> modes) {
+        /** A stage that resumes has no backlog from before its time: all that it has yet to read was the saved job's to count. */
+        JobTopology applyTo(JobTopology layout) {
+            JobTopology result = layout;
+            for (int stage = 0; stage < modes.size(); stage++) {
+                if (modes.get(stage) == StageStart.Mode.RESUME) {
+                    result = result.with(
+                            stage, layout.inputs().get(stage).state().withBacklogEnds(List.of()));
+                }
+            }
+            return result;
+        }
+    }
+
+    private final LeaderContext context;
+    private final Origin origin;
+    private final JobTopology layout;
+    private final List<StageStart> stages = new ArrayList<>();
+    private final Consumer<String> refuse;
+    private final Consumer<Found> then;
+    private final List<Checkpoint> parts = new ArrayList<>();
+
+    /** Is used by one task at a time. */
+    private final AtomicLong lastRun = new AtomicLong();
+
+    private Starts(
+            LeaderContext context, Origin origin, JobTopology layout, Consumer<String> refuse, Consumer<Found> then) {
+        this.context = context;
+        this.origin = origin;
+        this.layout = layout;
+        this.refuse = refuse;
+        this.then = then;
+    }
+
+    /** The job must have the savepoint's stages. */
+    static void find(
+            LeaderContext context,
+            Savepoint savepoint,
+            Origin origin,
+            JobTopology layout,
+            List<Log.Extent> extents,
+            Repeats repeats,
+            Consumer<String> refuse,
+            Consumer<Found> then) {
+        Starts starts = new Starts(context, origin, layout, refuse, then);
+        List<Stage<?, ?>> stages = context.job().stages();
+        IntPredicate isOther = stage -> StageStart.isOtherTopic(
+                savepoint.inputs().get(stage), layout.inputs().get(stage));
+        IntPredicate mayBeOther = stage -> !stages.get(stage).isInternal()
+                && !StageStart.isSurelySameTopic(
+                        savepoint.inputs().get(stage), layout.inputs().get(stage));
+        if (origin.freshInput() && IntStream.range(0, stages.size()).noneMatch(mayBeOther)) {
+            refuse.accept(
+                    "--fresh-input is for another topic, but the job reads the very topics that the savepoint has read,"
+                            + " and would count their records twice. Leave it out. If they have lost records since, give --skip-lost-input");
+            return;
+        }
+        // Replacing one input of several must not have the others processed a second time.
+        boolean saidToBeOther =
+                origin.freshInput() && IntStream.range(0, stages.size()).noneMatch(isOther);
+        if (saidToBeOther && origin.sameInput()) {
+            refuse.accept(
+                    "it has no topic ids and no input has a new name, so the job cannot tell which inputs --fresh-input is for,"
+                            + " and which --same-input. " + StageStart.IF_ONLY_SOME_ARE_FRESH);
+            return;
+        }
+        for (int i = 0; i < stages.size(); i++) {
+            StageStart.Mode mode;
+            if (stages.get(i).isInternal()) {
+                mode = StageStart.Mode.INTERNAL;
+            } else if (origin.freshInput() && isOther.test(i)) {
+                mode = StageStart.Mode.OTHER_TOPIC;
+            } else if (saidToBeOther && mayBeOther.test(i)) {
+                mode = StageStart.Mode.SAID_TO_BE_OTHER;
+            } else {
+                mode = StageStart.Mode.RESUME;
+            }
+            List<Log.Extent> own = extents.subList(layout.firstPartitionOf(i), layout.firstPartitionOf(i + 1));
+            starts.stages.add(new StageStart(savepoint, i, stages.get(i), layout, mode, own));
+        }
+        Runnable place = () -> starts.checkRuns(() -> starts.place(0));
+        starts.check(
+                0,
+                origin.allowRepeats()
+                        ? place
+                        : () -> repeats.check(savepoint, risk -> risk.ifPresentOrElse(refuse, place)));
+    }
+
+    private void check(int index, Runnable next) {
+        if (index == stages.size()) {
+            next.run();
+            return;
+        }
+        StageStart stage = stages.get(index);
+        stage.obstacle(origin)
+                .ifPresentOrElse(
+                        refuse,
+                        () -> UnreadCheck.run(
+                                context,
+                                stage,
+                                obstacle -> obstacle.ifPresentOrElse(
+                                        refuse, () -> checkCopy(stage, () -> check(index + 1, next)))));
+    }
+
+    /** The topic that 'savepoint copy-unread' fills lacks records until that has succeeded. */
+    private void checkCopy(StageStart stage, Runnable next) {
+        if (stage.mode() != StageStart.Mode.OTHER_TOPIC) {
+            next.run();
+            return;
+        }
+        Ports ports = context.ports();
+        TopicId topic = stage.topicId();
+        new Backoff(ports.loop())
+                .<Optional<String>>persist(
+                        answer -> ports.tasks()
+                                .submit(
+                                        Tasks.Kind.UPKEEP,
+                                        () -> new Catalog(ports.store()).findUnfinishedCopy(topic),
+                                        context.obstacle().watching("read the savepoint to start from", answer)),
+                        unfinished -> {
+                            if (unfinished.isPresent()) {
+                                refuse.accept("the copy of its unread records to topic "
+                                        + stage.stage().input()
+                                        + " has failed, or still runs. Start on a topic for which 'tidewater savepoint copy-unread' has succeeded."
+                                        + " If those records can no longer be had, delete the object "
+                                        + unfinished.get()
+                                        + " from the store to go on without them");
+                            } else {
+                                next.run();
+                            }
+                        });
+    }
+
+    /** The runs of a stage that is repartitioned are read anyway. */
+    private void checkRuns(Runnable next) {
+        List<SstView> layers = stages.stream()
+                .filter(stage -> !origin.skipCheck() && !stage.isRepartitioned())
+                .flatMap(stage -> stage.savedLayers().stream())
+                .toList();
+        if (!layers.isEmpty()) {
+            LOG.info(
+                    "Checking {} of savepoint {}. With --skip-savepoint-check the job would start at once",
+                    Amounts.bytes(layers.stream().mapToLong(SstView::bytes).sum()),
+                    origin.savepoint());
+        }
+        SavepointCheck.run(context, origin.savepoint(), layers, problem -> problem.ifPresentOrElse(refuse, next));
+    }
+
+    private void place(int index) {
+        if (index == stages.size()) {
+            then.accept(new Found(
+                    parts, skips(), stages.stream().map(StageStart::mode).toList()));
+        } else if (stages.get(index).isRepartitioned()) {
+            StageStart stage = stages.get(index);
+            LOG.info(
+                    "Moving {} of stage {} from {} partitions to {}",
+                    Amounts.bytes(stage.savedLayers().stream()
+                            .mapToLong(SstView::bytes)
+                            .sum()),
+                    stage.stage().name(),
+                    stage.saved().partitions(),
+                    stage.partitions());
+            if (context.state().chosenInstance().isEmpty()) {
+                context.decisions().decide(new ControlEvent.InstanceChosen(layout.instance()));
+            }
+            // A deposed controller may still be uploading under the same instance.
+            lastRun.compareAndSet(0, context.ports().random().nextLong(1L << 59));
+            context.decisions()
+                    .whenDurable(
+                            () -> repartition(index, new Backoff(context.ports().loop()), MAX_REWRITE_ATTEMPTS));
+        } else {
+            parts.addAll(stages.get(index).keptParts());
+            place(index + 1);
+        }
+    }
+
+    private List<AppliedRemedy> skips() {
+        List<AppliedRemedy> skips = new ArrayList<>();
+        for (StageStart stage : stages) {
+            stage.losses().forEach(loss -> LOG.warn("Skipping lost input. {}", loss));
+            stage.loss()
+                    .ifPresent(loss -> skips.add(new AppliedRemedy(
+                            context.ports().random().nextLong(),
+                            context.ports().loop().wallMillis(),
+                            new Remedy.ResetInput(stage.stage().name(), false, List.of()),
+                            "The job started with --skip-lost-input. " + loss + ".")));
+        }
+        return skips;
+    }
+
+    /** The runs are named as those of a term that has ended, so the collector deletes each once no range has it. */
+    private void repartition(int index, Backoff backoff, int attemptsLeft) {
+        Ports ports = context.ports();
+        StageStart stage = stages.get(index);
+        StateRepartitioner repartitioner = new StateRepartitioner(
+                ports,
+                context.settings().blockBytes(),
+                (int) Math.min(
+                        StateRepartitioner.BUFFER_BYTES, context.settings().snapshotJournalBytes()),
+                stage.stage().partitioner(),
+                stage.partitions(),
+                () -> new SstName(layout.instance(), new Term(0), lastRun.incrementAndGet()).toString());
+        List<SstView> saved = stage.savedLayers();
+        ports.tasks().submit(Tasks.Kind.LONG_MERGE, () -> repartitioner.rewrite(saved), result -> {
+            switch (result) {
+                case Result.Ok<List<List<SstView>>>(List<List<SstView>> layers) -> {
+                    for (int partition = 0; partition < layers.size(); partition++) {
+                        parts.addAll(stage.newParts(partition, layers.get(partition)));
+                    }
+                    place(index + 1);
+                }
+                case Result.Failed<List<List<SstView>>> failed
+                when attemptsLeft == 1 ->
+                    refuse.accept("its state could not be moved to the new partitions: " + failed.detail()
+                            + ". Check the store, and the room in this controller's temporary directory");
+                case Result.Failed<List<List<SstView>>> failed -> {
+                    LOG.warn(
+                            "Could not move the state of stage {}, and will start over: {}",
+                            stage.stage().name(),
+                            failed.detail());
+                    backoff.retry(failed.detail(), () -> repartition(index, backoff, attemptsLeft - 1));
+                }
+            }
+        });
+    }
+}

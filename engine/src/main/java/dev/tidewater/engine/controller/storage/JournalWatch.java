@@ -1,0 +1,198 @@
+package dev.tidewater.engine.controller.storage;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs which topic the journal is, and notices when that topic is deleted, created again, or trimmed by somebody else. What keeps
+ * answers right is that every read of the journal names its id. This only says so, and keeps the leader from making things worse.
+ */
+public final class JournalWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalWatch.class);
+    private static final String FROM_SAVEPOINT = "start a new job from a savepoint";
+
+    /** The way out once the journal and a worker are both gone. */
+    public static final String GO_BACK =
+            "run 'tidewater replace-journal --go-back' on a new journal topic, which repeats its latest results, or "
+                    + FROM_SAVEPOINT;
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final String topic;
+    private Optional<Result<Log.TopicInfo>> lastAnswer = Optional.empty();
+
+    /** Where each partition that is in use was last seen to start. */
+    private final Map<Partition, Long> starts = new HashMap<>();
+
+    public JournalWatch(LeaderContext context, HeartbeatTracker roster) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.topic = context.topics().journal();
+    }
+
+    public void start() {
+        watchTopic();
+        context.ports().loop().schedule(context.settings().collectionInterval(), this::watchStarts);
+    }
+
+    /** Whether terms can be admitted and closed. If not, fencing a worker would only cut off the last copy of its state. */
+    public boolean isUsable() {
+        return lastAnswer.isPresent() && loss().isEmpty();
+    }
+
+    /** The topic that has taken the journal's name, if one has. */
+    public Optional<TopicId> successor() {
+        return lastAnswer.flatMap(answer -> answer instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo found)
+                        && found.id().contradicts(state.journalId())
+                ? Optional.of(found.id())
+                : Optional.empty());
+    }
+
+    /** What has become of the topic, if it is gone. */
+    public Optional<String> loss() {
+        if (lastAnswer.orElse(null) instanceof Result.Failed<Log.TopicInfo> failed) {
+            return Optional.of(
+                    "the journal topic " + topic + " has been deleted, or is forbidden (" + failed.detail() + ")");
+        }
+        return successor()
+                .map(id -> "the journal topic " + topic + " was deleted and created again (its id was "
+                        + state.journalId() + " and is now " + id + ")");
+    }
+
+    /** A worker that has ranges and has not been heard from. What it had committed since its last snapshots was only in the journal. */
+    public Optional<Member> findLostOwner() {
+        return lostOwners().stream().findFirst();
+    }
+
+    public List<Member> lostOwners() {
+        return state.members().stream()
+                .filter(member -> !roster.isResponsive(member.term())
+                        && state.tenuresOf(member.term()).anyMatch(tenure -> !tenure.isClosed()))
+                .toList();
+    }
+
+    /** The ranges whose last owner has stopped, and whose latest state no worker has taken up from the journal. */
+    public List<EpochState> leftInTheJournal() {
+        return state.tenures().stream()
+                .filter(tenure ->
+                        tenure.isCurrent() && state.needsTheJournal(tenure) && !roster.isResponsive(tenure.owner()))
+                .toList();
+    }
+
+    /** Says so, if there are any. */
+    public Optional<String> describeLeftInTheJournal() {
+        return leftInTheJournal().stream()
+                .findFirst()
+                .map(tenure -> "latest state of range " + tenure.range()
+                        + " was only in the lost journal, since its worker had stopped. To go on, " + GO_BACK);
+    }
+
+    public List<String> problems() {
+        return loss().map(what -> what + ", so the job is blocked. " + wayOut()).or(this::findTrim).stream()
+                .toList();
+    }
+
+    private String wayOut() {
+        return findLostOwner()
+                .map(member -> "The latest state of " + member.id()
+                        + " was only there and in that worker, which has not been heard from. If it is gone, "
+                        + GO_BACK)
+                .or(() -> describeLeftInTheJournal().map(what -> "The " + what))
+                .orElse("Do not stop any worker, since they still have all the state. "
+                        + (successor().isEmpty() ? "Create the topic again, and run" : "Run")
+                        + " 'tidewater replace-journal'");
+    }
+
+    private void watchTopic() {
+        context.ports().log().describeTopic(topic, result -> {
+            Optional<String> before = loss();
+            if (!(result instanceof Result.Failed<Log.TopicInfo> failed) || failed.fault() == Result.Fault.REFUSED) {
+                lastAnswer = Optional.of(result);
+            }
+            // Until a term has begun there is nothing to lose, and the first answer may be that of a broker which is
+            // behind.
+            if (result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo found)
+                    && state.nextTerm().number() == 1
+                    && !found.id().equals(state.journalId())) {
+                context.decisions().decide(new ControlEvent.JournalChosen(found.id()));
+            }
+            if (loss().isPresent() && !loss().equals(before)) {
+                context.ports().witness().saw(CoverageMark.LOST_JOURNAL_NOTICED);
+                LOG.error("The job is blocked: {}", loss().get());
+            }
+            Duration pause = lastAnswer.isEmpty()
+                    ? context.settings().tickInterval()
+                    : context.settings().failureTimeout();
+            context.ports().loop().schedule(pause, this::watchTopic);
+        });
+    }
+
+    private void watchStarts() {
+        Set<Partition> inUse = needs().keySet();
+        starts.keySet().retainAll(inUse);
+        for (Partition journal : inUse) {
+            context.ports().log().estimateExtent(journal, result -> {
+                if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
+                    starts.put(journal, extent.start());
+                }
+            });
+        }
+        context.ports().loop().schedule(context.settings().collectionInterval(), this::watchStarts);
+    }
+
+    private Optional<String> findTrim() {
+        return needs().entrySet().stream()
+                .filter(need -> starts.getOrDefault(need.getKey(), 0L) > need.getValue())
+                .findFirst()
+                .map(need ->
+                        "something other than the job has trimmed its journal: " + need.getKey() + " starts at offset "
+                                + starts.get(need.getKey()) + ", but the job needs it from " + need.getValue()
+                                + ". The topic must have no retention limit. Do not stop any worker, since their next snapshots mend this."
+                                + " If it lasts, the worker that wrote those records is gone: " + GO_BACK);
+    }
+
+    /** The first offset that a failover or a new owner would read of each partition. */
+    private Map<Partition, Long> needs() {
+        Map<Partition, Long> needs = new LinkedHashMap<>();
+        Consumer<Checkpoint> note = root -> root.spans()
+                .forEach(span -> needs.merge(context.journal(span.journal()), span.seekOffset(), Math::min));
+        for (Member member : state.members()) {
+            Optional<Report> report = roster.reportOf(member.term());
+            long recovery = report.map(Report::recoveryPoint)
+                    .orElse(member.recoveryPoint())
+                    .seekOffset();
+            needs.merge(context.journal(member.admission().journal()), recovery, Math::min);
+            report.stream()
+                    .flatMap(it -> it.restatement().checkpoints().stream())
+                    .filter(root -> state.isOpen(root.epoch()))
+                    .forEach(note);
+        }
+        state.tenures()
+                .forEach(tenure ->
+                        tenure.closing().filter(_ -> state.isBuiltOn(tenure)).ifPresent(note));
+        return needs;
+    }
+}

@@ -1,0 +1,268 @@
+package dev.tidewater.engine.journal;
+
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Moment;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.WireFormat;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * The one rightful writer of a partition, which learns of its fence from its own acknowledgements.
+ *
+ * <p>A record counts if no fence lies before it. When it lands at the offset after the previous one, nothing does. When
+ * there is a gap, the gap is read back. If that shows a fence, or cannot be read any more, the writer stops for good:
+ * stopping is always safe, because whoever fenced it reads the log to learn what counted.
+ *
+ * <p>If the log has lost its tail, a fence can lie at an offset that the writer had filled, and leave no gap. So a writer that has been
+ * silent for long enough for all that to happen can also {@linkplain #findLastAfter look for its own last record}.
+ */
+public final class FencedAppender<T> {
+    private final Ports ports;
+    private final Partition partition;
+    private final WireFormat<T> format;
+    private final Predicate<T> isFence;
+    private final Runnable onFenced;
+    private final Backoff backoff;
+    private Predicate<T> isLastCounted = _ -> true;
+    private Optional<Duration> longSilence = Optional.empty();
+
+    /** When the copy of the last record that counted was sent, which is before it was written. */
+    private Optional<Moment> lastSent = Optional.empty();
+
+    private Moment sent;
+    private long lastFlightNanos;
+
+    /** The shorter of the last two, since a pause makes only one of them long. */
+    private long usualFlightNanos;
+
+    private long expectedOffset;
+    private boolean busy;
+    private long busySinceNanos;
+    private LongConsumer onCounted = _ -> {};
+    private Optional<String> readBackProblem = Optional.empty();
+    private boolean logLost;
+    private boolean waived;
+
+    public FencedAppender(
+            Ports ports,
+            Partition partition,
+            WireFormat<T> format,
+            long startOffset,
+            Predicate<T> isFence,
+            Runnable onFenced) {
+        this.ports = ports;
+        this.partition = partition;
+        this.format = format;
+        this.expectedOffset = startOffset;
+        this.isFence = isFence;
+        this.onFenced = onFenced;
+        this.backoff = new Backoff(ports.loop());
+        this.sent = Moment.now(ports.loop());
+    }
+
+    /** Has a record count after this long a silence only if the one that counted before it is still in its place. */
+    public void findLastAfter(Duration silence, Predicate<T> isLast) {
+        longSilence = Optional.of(silence);
+        isLastCounted = isLast;
+    }
+
+    /** The next record will be at this offset or after it. */
+    public long expectedOffset() {
+        return expectedOffset;
+    }
+
+    /** What its {@link Addressed} records must bear. */
+    public long address() {
+        return Addressed.of(partition);
+    }
+
+    public boolean isBusy() {
+        return busy;
+    }
+
+    /** How long the record in flight has been. */
+    public long stalledNanos() {
+        return busy ? ports.loop().nanos() - busySinceNanos : 0;
+    }
+
+    public Optional<String> problem() {
+        return waived
+                ? Optional.empty()
+                : backoff.problem().or(() -> readBackProblem).map(why -> "cannot append to " + partition + ": " + why);
+    }
+
+    /** Whether its problem is that the topic, or records of it, are gone. */
+    public boolean isLogLost() {
+        return logLost;
+    }
+
+    /** Writes nothing more, and says that every record counts, the one in flight too. Only for a log that nobody can read. */
+    public void waive() {
+        waived = true;
+        if (busy) {
+            counted(expectedOffset);
+        }
+    }
+
+    public boolean isWaived() {
+        return waived;
+    }
+
+    /** Appends one record, while no other is in flight, and answers with its offset once it counts. */
+    public void append(byte[] record, LongConsumer then) {
+        if (busy) {
+            throw new IllegalStateException("a record is already in flight to " + partition);
+        }
+        busy = true;
+        busySinceNanos = ports.loop().nanos();
+        onCounted = then;
+        if (waived) {
+            ports.loop().schedule(0, () -> counted(expectedOffset));
+        } else {
+            send(record);
+        }
+    }
+
+    private void send(byte[] record) {
+        sent = Moment.now(ports.loop());
+        ports.log().append(partition, record, result -> {
+            switch (result) {
+                case Result<Long> _ when waived -> {}
+                case Result.Ok<Long>(Long offset) when offset >= expectedOffset && hasBeenSilent() -> findLast(offset);
+                case Result.Ok<Long>(Long offset) when offset == expectedOffset -> counted(offset);
+                case Result.Ok<Long>(Long offset)
+                when offset < expectedOffset -> {
+                    // It stays up, with its record in flight for good: its memory may be the last copy of the state.
+                    logLost = true;
+                    readBackProblem = Optional.of(
+                            "it had reached offset " + expectedOffset + " and is back at " + offset
+                                    + ". Either the topic was deleted and created again, or Kafka has lost records that it had acknowledged");
+                }
+                case Result.Ok<Long>(Long offset) -> readBack(offset);
+                case Result.Failed<Long> failed -> {
+                    // The same bytes, never a rebuilt record: readers take whichever copy comes first.
+                    ports.witness().saw(CoverageMark.APPEND_RESENT);
+                    logLost = failed.fault() == Result.Fault.RECREATED || failed.fault() == Result.Fault.REFUSED;
+                    backoff.retry(failed.detail(), () -> send(record));
+                }
+            }
+        });
+    }
+
+    /**
+     * It lasts until now, since a record may be held up for long after it was sent. A slow log is no silence, and a read for each
+     * record would make it twice as slow.
+     */
+    private boolean hasBeenSilent() {
+        Moment now = Moment.now(ports.loop());
+        return longSilence.isPresent()
+                && lastSent.filter(last ->
+                                now.mayBeLaterThan(last, longSilence.get().toNanos() + 3 * usualFlightNanos))
+                        .isPresent();
+    }
+
+    private void findLast(long ownOffset) {
+        LogScan.start(ports, partition, format, expectedOffset - 1, new LogScan.Visitor<>() {
+            /** The scan then goes on, since a fence may follow the record that has taken its place. */
+            private boolean isLastLost;
+
+            @Override
+            public boolean onRecord(long offset, T found) {
+                if (waived) {
+                    return false;
+                }
+                if (offset < expectedOffset && isLastCounted.test(found)) {
+                    goOn();
+                    return false;
+                }
+                if (isFence.test(found)) {
+                    fenced();
+                    return false;
+                }
+                isLastLost = true;
+                logLost = true;
+                readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
+                        + " than this writer's, so Kafka has lost records that it had acknowledged");
+                return offset < ownOffset;
+            }
+
+            @Override
+            public void onTrouble(String detail) {
+                readBackProblem = Optional.of(detail);
+            }
+
+            /** A stranger's trimming must not cost a writer its memory, which may then be the last copy of the state. */
+            @Override
+            public void onTrimmed() {
+                if (!waived && !isLastLost) {
+                    goOn();
+                }
+            }
+
+            private void goOn() {
+                if (ownOffset == expectedOffset) {
+                    counted(ownOffset);
+                } else {
+                    readBack(ownOffset);
+                }
+            }
+        });
+    }
+
+    private void readBack(long ownOffset) {
+        ports.witness().saw(CoverageMark.GAP_READ_BACK);
+        LogScan.start(ports, partition, format, expectedOffset, new LogScan.Visitor<>() {
+            @Override
+            public boolean onRecord(long offset, T record) {
+                if (waived) {
+                    return false;
+                }
+                if (offset >= ownOffset) {
+                    counted(ownOffset);
+                    return false;
+                }
+                if (isFence.test(record)) {
+                    fenced();
+                    return false;
+                }
+                return true;
+            }
+
+            @Override
+            public void onTrouble(String detail) {
+                readBackProblem = Optional.of(detail);
+            }
+
+            @Override
+            public void onTrimmed() {
+                if (!waived) {
+                    fenced();
+                }
+            }
+        });
+    }
+
+    private void counted(long offset) {
+        readBackProblem = Optional.empty();
+        logLost = false;
+        backoff.succeeded();
+        expectedOffset = offset + 1;
+        lastSent = Optional.of(sent);
+        long flightNanos = ports.loop().nanos() - sent.nanos();
+        usualFlightNanos = Math.min(lastFlightNanos, flightNanos);
+        lastFlightNanos = flightNanos;
+        busy = false;
+        onCounted.accept(offset);
+    }
+
+    private void fenced() {
+        ports.witness().saw(CoverageMark.WRITER_FENCED);
+        onFenced.run();
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tidewater.engine.journal;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.LateCopy;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.Restatement;
+import dev.tidewater.engine.storage.checkpoint.StateNote;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.WireFormat;
+import java.util.List;
+import java.util.Optional;
+
+/** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
+public sealed interface JournalRecord {
+    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 5);
+
+    /**
+     * A checkpoint of every range of a term that advanced.
+     *
+     * @param publishedThrough the outputs of all commits up to this one are in their topics, or are carried again in {@code outputs}
+     * @param restatement includes this commit's own sections
+     * @param silentOutputs blocked partitions to which the term has no batch on its way, and sends none before another commit
+     * @param outputEnds with a restatement, and including this commit's own outputs. Earlier releases wrote none
+     * @param receipts all of the term's with a restatement, and otherwise the new ones
+     * @param lateCopies likewise
+     */
+    @Case(1)
+    record Commit(
+            @Field(1) Term term,
+            @Field(2) long number,
+            @Field(4) long publishedThrough,
+            @Field(5) Optional<Restatement> restatement,
+            @Field(6) List<Section> sections,
+            @Field(7) List<OutputBatch> outputs,
+            @Field(8) List<Partition> silentOutputs,
+            @Field(33) List<OutputEnds> outputEnds,
+            @Field(34) List<Receipt> receipts,
+            @Field(value = 35, optional = true) long address,
+            @Field(95) List<LateCopy> lateCopies)
+            implements JournalRecord, Addressed {
+        /** One that tells nothing of earlier outputs. */
+        public Commit(
+                Term term,
+                long number,
+                long publishedThrough,
+                Optional<Restatement> restatement,
+                List<Section> sections,
+                List<OutputBatch> outputs,
+                List<Partition> silentOutputs) {
+            this(
+                    term,
+                    number,
+                    publishedThrough,
+                    restatement,
+                    sections,
+                    outputs,
+                    silentOutputs,
+                    List.of(),
+                    List.of(),
+                    0,
+                    List.of());
+        }
+    }
+
+    /** For each partition of a topic, the next sequence that the term will use, and a floor for it. */
+    record OutputEnds(
+            @Field(1) String topic,
+            @Field(2) List<Long> sequences,
+            @Field(3) List<Position> floors) {}
+
+    /** Voids all later records of a term. */
+    @Case(2)
+    record Fence(@Field(1) Term term) implements JournalRecord {}
+
+    /** Means nothing. The controller appends one to learn whether a partition is well, and a publisher to learn the time. */
+    @Case(3)
+    record Probe() implements JournalRecord {}
+
+    /** One range's part of a commit: its next input offset, its watermark, and groups of changed cells, oldest first. */
+    record Section(
+            @Field(1) Epoch epoch,
+            @Field(2) long offset,
+            @Field(3) long watermark,
+            @Field(4) byte[] groups,
+            @Field(5) List<LeaderEpochEnd> readEnds,
+            @Field(30) List<Long> skippedTimers,
+            @Field(31) Optional<FutureRecord> futureRecord,
+            @Field(60) List<StateNote> notes) {
+        public Section withNotes(List<StateNote> others) {
+            return new Section(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, others);
+        }
+    }
+
+    /**
+     * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.
+     *
+     * @param floor an end that the partition had before this commit, so that these records can only be written after it
+     */
+    record OutputBatch(
+            @Field(1) Partition partition,
+            @Field(2) long firstSequence,
+            @Field(3) int count,
+            @Field(4) byte[] records,
+            @Field(5) Position floor) {
+        public long endSequence() {
+            return firstSequence + count;
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tidewater.engine.journal.output;
+
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Makes searches past {@link SequenceEnd}s take turns. A fleet that stops needs one for every worker and output partition. While a
+ * partition does not answer, one of its searches at a time is made, and the others wait.
+ */
+public final class ExcessSearches {
+    private static final int MOST_AT_ONCE = 1_024;
+
+    private record Search(
+            Partition partition,
+            Consumer<Consumer<Result<Integer>>> call,
+            BooleanSupplier isWanted,
+            Consumer<Result<Integer>> then) {}
+
+    /** The searches of a partition that does not answer. */
+    private record Outage(Deque<Search> held, Backoff backoff) {}
+
+    private final Ports ports;
+    private final Deque<Search> waiting = new ArrayDeque<>();
+    private final Map<Partition, Outage> outages = new HashMap<>();
+    private int running;
+
+    public ExcessSearches(Ports ports) {
+        this.ports = ports;
+    }
+
+    /** As {@link SequenceEnd#findExcess}, but with no answer if it is not wanted when its turn comes. */
+    public void add(SequenceEnd end, boolean readsRecords, BooleanSupplier isWanted, Consumer<Result<Integer>> then) {
+        waiting.add(new Search(
+                end.partition(), answer -> end.findExcess(ports.log(), readsRecords, answer), isWanted, then));
+        startSome();
+    }
+
+    /** The same for {@link SequenceEnd#fenceAndFindExcess}. */
+    public void addWithFence(SequenceEnd end, BooleanSupplier isWanted, Consumer<Result<Integer>> then) {
+        waiting.add(new Search(end.partition(), answer -> end.fenceAndFindExcess(ports.log(), answer), isWanted, then));
+        startSome();
+    }
+
+    private void startSome() {
+        while (running < MOST_AT_ONCE && !waiting.isEmpty()) {
+            Search search = waiting.removeFirst();
+            Partition partition = search.partition();
+            Outage outage = outages.get(partition);
+            if (outage != null) {
+                outage.held().add(search);
+            } else if (search.isWanted().getAsBoolean()) {
+                run(search, result -> {
+                    if (isUnanswered(result) && !outages.containsKey(partition)) {
+                        Outage begun = new Outage(new ArrayDeque<>(), new Backoff(ports.loop()));
+                        outages.put(partition, begun);
+                        tryLater(partition, begun);
+                    }
+                });
+            }
+        }
+    }
+
+    private void tryLater(Partition partition, Outage outage) {
+        outage.backoff().retry("it does not answer", () -> {
+            Search next = outage.held().pollFirst();
+            while (next != null && !next.isWanted().getAsBoolean()) {
+                next = outage.held().pollFirst();
+            }
+            if (next == null) {
+                outages.remove(partition);
+                return;
+            }
+            run(next, result -> {
+                if (isUnanswered(result)) {
+                    tryLater(partition, outage);
+                } else {
+                    outages.remove(partition);
+                    waiting.addAll(outage.held());
+                }
+            });
+        });
+    }
+
+    private void run(Search search, Consumer<Result<Integer>> first) {
+        running++;
+        search.call().accept(result -> {
+            running--;
+            first.accept(result);
+            search.then().accept(result);
+            startSome();
+        });
+    }
+
+    private static boolean isUnanswered(Result<Integer> result) {
+        return result instanceof Result.Failed<Integer> failed && failed.fault() == Result.Fault.UNAVAILABLE;
+    }
+}

@@ -1,0 +1,224 @@
+package dev.tidewater.engine.journal.output;
+
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.Resumption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Publishes the outputs of one term's counted commits. Several may be at it for the same term, such as a zombie and its
+ * finisher: they send the same records under the same sequence numbers, and the broker takes each number once.
+ */
+public final class Publisher {
+    private static final int MOST_STUCK_OUTPUTS = 16;
+
+    /** A commit with batches left, and the commits after it that wait only for those. */
+    private static final class Unpublished {
+        final List<Runnable> waiters = new ArrayList<>();
+        long lastCommit;
+        int batchesLeft;
+
+        Unpublished(long commit, int batches) {
+            this.lastCommit = commit;
+            this.batchesLeft = batches;
+        }
+    }
+
+    private final Ports ports;
+    private final long producerId;
+    private final OutputWatch watch;
+    private final TimeInquiry time;
+    private final Stamps stamps = new Stamps();
+    private final FenceCheck fenceCheck;
+    private final Runnable onProgress;
+    private final Map<Partition, PartitionPublisher> queues = new LinkedHashMap<>();
+    private final NavigableMap<Long, Unpublished> unpublished = new TreeMap<>();
+    private Optional<AbsenceProof> unfenced = Optional.empty();
+    private boolean journalIsWaived;
+    private long publishedThrough;
+    private long backlogBytes;
+    private long backlogBatches;
+
+    private Publisher(
+            Ports ports,
+            Partition journal,
+            long producerId,
+            OutputWatch watch,
+            FenceCheck fenceCheck,
+            Runnable onProgress) {
+        this.ports = ports;
+        this.producerId = producerId;
+        this.watch = watch;
+        this.time = new TimeInquiry(ports, journal);
+        this.fenceCheck = fenceCheck;
+        this.onProgress = onProgress;
+    }
+
+    /** For the term itself. */
+    public static Publisher ofOwnTerm(
+            Ports ports,
+            Partition journal,
+            long producerId,
+            OutputWatch watch,
+            FenceCheck fenceCheck,
+            Runnable onProgress) {
+        return new Publisher(ports, journal, producerId, watch, fenceCheck, onProgress);
+    }
+
+    /** For a fenced term, which may have published any prefix of the commits that it is given. */
+    public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId, FenceCheck leadership) {
+        return new Publisher(ports, journal, producerId, new OutputWatch(ports), leadership, () -> {});
+    }
+
+    /** @see OutputTopic#markAsInput */
+    public void markAsInput(String topic) {
+        watch.topic(topic).markAsInput();
+    }
+
+    /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
+    public void wasUnfencedAt(AbsenceProof evidence) {
+        unfenced = journalIsWaived ? unfenced : Optional.of(evidence.confirmed(ports));
+        queues.values().forEach(PartitionPublisher::onCommitCounted);
+    }
+
+    /** Commits count without being written from now on, so they no longer show that no finisher has been at work. */
+    public void onJournalWaived() {
+        journalIsWaived = true;
+        time.onJournalLost();
+    }
+
+    public void add(Commit commit) {
+        long number = commit.number();
+        Unpublished entry = new Unpublished(number, commit.outputs().size());
+        unpublished.put(number, entry);
+        for (OutputBatch batch : commit.outputs()) {
+            int bytes = batch.records().length;
+            backlogBytes += bytes;
+            backlogBatches++;
+            queueOf(batch.partition()).add(batch, () -> {
+                backlogBytes -= bytes;
+                backlogBatches--;
+                if (--entry.batchesLeft == 0) {
+                    onFinished(number, entry);
+                }
+            });
+        }
+        if (commit.outputs().isEmpty()) {
+            onFinished(number, entry);
+        }
+    }
+
+    /** Says, before any commit is added, where a partition's records will end. A doubt then covers those still to come. */
+    void expectThrough(Partition partition, long endSequence) {
+        queueOf(partition).expectThrough(endSequence);
+    }
+
+    /** One batch for each partition, with all its records that are not known to be published. */
+    public List<OutputBatch> unpublishedOutputs() {
+        return queues.values().stream()
+                .flatMap(queue -> queue.unpublished().stream())
+                .toList();
+    }
+
+    long backlogBatches() {
+        return backlogBatches;
+    }
+
+    /** Only a term whose journal takes no more commits is resumed. Give them in the order in which they were logged. */
+    public void resume(Resumption resumption) {
+        queueOf(resumption.partition()).resume(resumption);
+    }
+
+    /** Runs an action once the outputs of all commits added so far are in their topics. */
+    public void whenPublished(Runnable action) {
+        if (unpublished.isEmpty()) {
+            action.run();
+        } else {
+            unpublished.lastEntry().getValue().waiters.add(action);
+        }
+    }
+
+    public OwnReceipts receipts() {
+        return watch.receipts();
+    }
+
+    public OwnCopies copies() {
+        return watch.copies();
+    }
+
+    public long publishedThrough() {
+        return publishedThrough;
+    }
+
+    public long backlogBytes() {
+        return backlogBytes;
+    }
+
+    public Optional<String> problem() {
+        return time.problem()
+                .or(() -> queues.values().stream()
+                        .flatMap(queue -> queue.problem().stream())
+                        .findFirst());
+    }
+
+    public List<OutputDoubt> doubts() {
+        return queues.values().stream().flatMap(queue -> queue.doubt().stream()).toList();
+    }
+
+    /** The partitions that have taken nothing for this long, or a few of them. */
+    public List<Partition> stuckOutputs(Duration atLeast) {
+        long now = ports.loop().nanos();
+        return queues.values().stream()
+                .filter(queue -> queue.stuckNanos(now) > atLeast.toNanos())
+                .limit(MOST_STUCK_OUTPUTS)
+                .map(PartitionPublisher::partition)
+                .toList();
+    }
+
+    public boolean isAnyOutputRefused() {
+        return queues.values().stream().anyMatch(PartitionPublisher::isRefused);
+    }
+
+    /** For a commit of the term itself. */
+    public List<Partition> silentOutputs() {
+        return queues.values().stream()
+                .filter(PartitionPublisher::isSilent)
+                .map(PartitionPublisher::partition)
+                .toList();
+    }
+
+    /** Says, after the last commit has been added or expected, that no batch of an earlier publisher can still reach a partition. */
+    public void onOthersSilent(Partition partition) {
+        queueOf(partition).onOthersSilent();
+    }
+
+    private PartitionPublisher queueOf(Partition partition) {
+        return queues.computeIfAbsent(
+                partition,
+                _ -> new PartitionPublisher(
+                        ports, partition, producerId, watch, time, stamps, fenceCheck, () -> unfenced));
+    }
+
+    private void onFinished(long commit, Unpublished done) {
+        unpublished.remove(commit);
+        Map.Entry<Long, Unpublished> earlier = unpublished.lowerEntry(commit);
+        if (earlier == null) {
+            publishedThrough = done.lastCommit;
+            done.waiters.forEach(Runnable::run);
+            onProgress.run();
+        } else {
+            earlier.getValue().lastCommit = done.lastCommit;
+            earlier.getValue().waiters.addAll(done.waiters);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tidewater.engine.port;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+
+/** The snapshot store: immutable objects that all nodes share. Names hold letters, digits, dots and dashes. */
+public interface ObjectStore {
+    /** Copies the first bytes of the local file of this name. The object appears whole, and durably by the return. */
+    void upload(String name, Disk disk, long size) throws IOException;
+
+    /** Reads exactly this many bytes, or fails. */
+    byte[] read(String name, long position, int length) throws IOException;
+
+    /** Does nothing if there is no such object. */
+    void delete(String name) throws IOException;
+
+    /** The same for many, which a store may do far more cheaply together. If it fails, some may have been deleted. */
+    default void deleteAll(List<String> names) throws IOException {
+        for (String name : names) {
+            delete(name);
+        }
+    }
+
+    /**
+     * The objects whose names start with a prefix, with their lengths. It has every object that was there throughout the
+     * call. A place that does not exist, such as a directory that is not mounted, has none.
+     */
+    SortedMap<String, Long> sizes(String prefix) throws IOException;
+
+    /** An object's length, if it exists. This asks the store, never a cache. */
+    default OptionalLong size(String name) throws IOException {
+        Long size = sizes(name).get(name);
+        return size == null ? OptionalLong.empty() : OptionalLong.of(size);
+    }
+
+    /**
+     * When an object was written, if it exists, by the store's own clock. It is only compared for equality, to tell the object from a
+     * copy of it. A store whose {@link #place} does that gives zero.
+     */
+    default OptionalLong writtenMillis(String name) throws IOException {
+        return size(name).isPresent() ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+
+    /** Changes when something else is mounted at the {@link #location}. Only answers to the same process can be compared. */
+    default String place() throws IOException {
+        return "";
+    }
+
+    default List<String> list(String prefix) throws IOException {
+        return List.copyOf(sizes(prefix).keySet());
+    }
+
+    /** Where it is, for messages. */
+    String location();
+}

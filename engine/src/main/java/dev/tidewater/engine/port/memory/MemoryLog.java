@@ -1,0 +1,260 @@
+package dev.tidewater.engine.port.memory;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log in memory, used on one loop. Topics come into being when first named. Since nothing fails, nothing is sent
+ * twice, and sequences are only remembered, not checked.
+ */
+public class MemoryLog implements Log {
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
+
+    private record Entry(byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {}
+
+    private static final class Shelf {
+        final List<Entry> entries = new ArrayList<>();
+        final Map<Long, Integer> lastSequences = new HashMap<>();
+        final Set<Runnable> waitingReads = new LinkedHashSet<>();
+        long start;
+
+        long end() {
+            return start + entries.size();
+        }
+    }
+
+    private final Loop loop;
+    private final int partitionsOfNewTopics;
+    private final Map<String, Integer> partitionCounts = new HashMap<>();
+    private final Map<Partition, Shelf> shelves = new HashMap<>();
+    private final Predicate<String> keepsPublished;
+    private long nextProducerId;
+
+    /** @param keepsPublished the topics whose published records can be read back; the others' are dropped */
+    public MemoryLog(Loop loop, int partitionsOfNewTopics, Predicate<String> keepsPublished) {
+        this.keepsPublished = keepsPublished;
+        this.loop = loop;
+        this.partitionsOfNewTopics = partitionsOfNewTopics;
+    }
+
+    /** Appends as a producer would, and returns the offset. */
+    public long add(Partition partition, byte @Nullable [] key, byte[] value) {
+        return add(partition, key, value, loop.wallMillis());
+    }
+
+    public long add(Partition partition, byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {
+        Shelf shelf = shelf(partition);
+        shelf.entries.add(new Entry(key, value, timestampMillis));
+        shelf.waitingReads.forEach(read -> loop.schedule(0, read));
+        shelf.waitingReads.clear();
+        return shelf.end() - 1;
+    }
+
+    @Override
+    public long nowMillis() {
+        return loop.wallMillis();
+    }
+
+    @Override
+    public boolean isTimeInDoubt() {
+        return false;
+    }
+
+    @Override
+    public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
+        answer(then, add(partition, null, record));
+    }
+
+    @Override
+    public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        Shelf shelf = shelf(partition);
+        if (isPastTheEnd(partition, offset, then)) {
+            return;
+        }
+        Runnable read = () -> then.accept(
+                offset < shelf.start
+                        ? Result.failed(Result.Fault.TRIMMED, partition + " starts at " + shelf.start)
+                        : Result.ok(recordsOf(shelf, offset, maxBytes)));
+        if (offset < shelf.end()) {
+            loop.schedule(0, read);
+            return;
+        }
+        shelf.waitingReads.add(read);
+        loop.schedule(LONGEST_WAIT, () -> {
+            if (shelf.waitingReads.remove(read)) {
+                read.run();
+            }
+        });
+    }
+
+    @Override
+    public void extent(Partition partition, Consumer<Result<Extent>> then) {
+        answer(then, new Extent(shelf(partition).start, shelf(partition).end()));
+    }
+
+    @Override
+    public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
+        Shelf shelf = shelf(partition);
+        if (isPastTheEnd(partition, offset, then)) {
+            return;
+        }
+        int count = Math.clamp(offset - shelf.start, 0, shelf.entries.size());
+        shelf.entries.subList(0, count).clear();
+        shelf.start += count;
+        answer(then, Result.Done.DONE);
+    }
+
+    @Override
+    public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
+        answer(then, new TopicInfo(TopicId.UNKNOWN, partitionCounts.getOrDefault(topic, partitionsOfNewTopics)));
+    }
+
+    @Override
+    public void exists(Partition partition, Consumer<Result<Boolean>> then) {
+        answer(then, partition.index() < partitionCounts.getOrDefault(partition.topic(), partitionsOfNewTopics));
+    }
+
+    @Override
+    public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
+        partitionCounts.merge(topic, Math.max(partitions, partitionsOfNewTopics), Math::max);
+        answer(then, Result.Done.DONE);
+    }
+
+    @Override
+    public void newProducerId(Consumer<Result<Long>> then) {
+        answer(then, nextProducerId++);
+    }
+
+    @Override
+    public int tightBytes(int count, byte[] records) {
+        return records.length;
+    }
+
+    @Override
+    public void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Compression compression,
+            long stampMillis,
+            Consumer<Result<Position>> then) {
+        shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
+        if (keepsPublished.test(partition.topic())) {
+            ByteReader in = new ByteReader(records);
+            for (int i = 0; i < count; i++) {
+                keep(partition, OutputRecords.read(in));
+            }
+        }
+        answer(then, endOf(partition));
+    }
+
+    protected void keep(Partition partition, OutputRecords.Entry record) {
+        add(partition, record.key(), record.value(), loop.wallMillis());
+    }
+
+    @Override
+    public void traceProducer(
+            Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
+        Integer last = shelf(partition).lastSequences.get(producerId);
+        Position end = endOf(partition);
+        answer(
+                then,
+                last == null
+                        ? new ProducerTrace(end, OptionalInt.empty(), false, 0)
+                        : ProducerTrace.remembered(end, last));
+    }
+
+    @Override
+    public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
+        answer(
+                then,
+                IntStream.range(0, partitions)
+                        .mapToObj(index -> endOf(new Partition(topic, index)))
+                        .toList());
+    }
+
+    @Override
+    public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
+        answer(then, Integer.MAX_VALUE);
+    }
+
+    private Position endOf(Partition partition) {
+        return new Position(TopicId.UNKNOWN, shelf(partition).end(), 0);
+    }
+
+    /** If so, this answers the call. */
+    private <T> boolean isPastTheEnd(Partition partition, long offset, Consumer<Result<T>> then) {
+        boolean past = offset > shelf(partition).end();
+        if (past) {
+            loop.schedule(
+                    0, () -> then.accept(Result.failed(Result.Fault.REFUSED, partition + " ends before " + offset)));
+        }
+        return past;
+    }
+
+    private Shelf shelf(Partition partition) {
+        return shelves.computeIfAbsent(partition, it -> new Shelf());
+    }
+
+    private <T> void answer(Consumer<Result<T>> then, T value) {
+        loop.schedule(0, () -> then.accept(Result.ok(value)));
+    }
+
+    private Records recordsOf(Shelf shelf, long offset, int maxBytes) {
+        List<Entry> entries = shelf.entries.subList((int) (offset - shelf.start), shelf.entries.size());
+        int most = entries.size();
+        long[] offsets = new long[most];
+        long[] timestamps = new long[most];
+        int[] keyStarts = new int[most];
+        int[] keyLengths = new int[most];
+        int[] valueStarts = new int[most];
+        int[] valueLengths = new int[most];
+        ByteWriter data = new ByteWriter(4096);
+        int count = 0;
+        for (; count < most && data.size() < maxBytes; count++) {
+            Entry entry = entries.get(count);
+            offsets[count] = offset + count;
+            timestamps[count] = entry.timestampMillis();
+            keyStarts[count] = data.size();
+            keyLengths[count] =
+                    entry.key() == null ? -1 : data.write(entry.key()).size() - keyStarts[count];
+            valueStarts[count] = data.size();
+            valueLengths[count] =
+                    entry.value() == null ? -1 : data.write(entry.value()).size() - valueStarts[count];
+        }
+        return new Records(
+                count,
+                data.array(),
+                offsets,
+                timestamps,
+                keyStarts,
+                keyLengths,
+                valueStarts,
+                valueLengths,
+                offset + count,
+                shelf.end());
+    }
+}

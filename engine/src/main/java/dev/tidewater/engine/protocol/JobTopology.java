@@ -1,0 +1,202 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.ProducerTags;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.wire.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What is fixed when a job is created. The job numbers the partitions of all its stages' inputs one after another, and a
+ * range's partition is such a number.
+ *
+ * @param instance starts the name of each of its runs
+ * @param inputs one for each stage
+ * @param outputs internal topics included
+ * @param producerTag none for a job of one stage, or one that an earlier release created
+ */
+public record JobTopology(
+        @Field(1) String instance,
+        @Field(2) List<Input> inputs,
+        @Field(3) List<Topic> outputs,
+        @Field(value = 33, optional = true) int producerTag) {
+    public JobTopology(String instance, List<Input> inputs, List<Topic> outputs) {
+        this(instance, inputs, outputs, ProducerTags.NONE);
+    }
+
+    /**
+     * An output, with the number of partitions that its keys are spread over.
+     *
+     * @param grownTo the larger number that Kafka has, until an operator adopts it; or else 0
+     * @param firstTerm terms with a lower number began with fewer partitions
+     */
+    public record Topic(
+            @Field(1) String name,
+            @Field(2) int partitions,
+            @Field(value = 40, optional = true) int grownTo,
+            @Field(value = 41, optional = true) long firstTerm) {
+        public Topic(String name, int partitions) {
+            this(name, partitions, 0, 0);
+        }
+
+        public boolean hasGrown() {
+            return grownTo > 0;
+        }
+
+        public Topic foundWith(int count) {
+            return new Topic(name, partitions, count > partitions ? count : 0, firstTerm);
+        }
+
+        public Topic adoptedFrom(Term term) {
+            return new Topic(name, grownTo, 0, term.number());
+        }
+    }
+
+    /**
+     * What a stage reads.
+     *
+     * @param timers whether its ranges are cut only between grains, so that it can have timers
+     */
+    public record Input(
+            @Field(1) String stage,
+            @Field(2) String topic,
+            @Field(3) int partitions,
+            @Field(4) boolean timers,
+            @Field(5) InputState state) {
+        /** On whichever topic has the name. */
+        public Input(String stage, String topic, int partitions, boolean timers) {
+            this(stage, topic, partitions, timers, InputState.of(TopicId.UNKNOWN));
+        }
+
+        public Input with(InputState newState) {
+            return new Input(stage, topic, partitions, timers, newState);
+        }
+    }
+
+    /** The stage that a read goes to: the first that has a view. */
+    private static int answeringStage(Job job) {
+        return IntStream.range(0, job.stages().size())
+                .filter(stage -> job.stages().get(stage).view() != null)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** The stage of this name; for the empty name, the one that answers. */
+    public static OptionalInt stageNamed(Job job, String name) {
+        return name.isEmpty()
+                ? OptionalInt.of(answeringStage(job))
+                : IntStream.range(0, job.stages().size())
+                        .filter(stage -> job.stages().get(stage).name().equals(name))
+                        .findFirst();
+    }
+
+    public JobTopology with(Topic output) {
+        return new JobTopology(
+                instance,
+                inputs,
+                Stream.concat(outputs.stream(), Stream.of(output)).toList(),
+                producerTag);
+    }
+
+    public JobTopology withChanged(Topic output) {
+        return new JobTopology(
+                instance,
+                inputs,
+                outputs.stream()
+                        .map(each -> each.name().equals(output.name()) ? output : each)
+                        .toList(),
+                producerTag);
+    }
+
+    public Optional<Topic> findOutput(String name) {
+        return outputs.stream().filter(output -> output.name().equals(name)).findFirst();
+    }
+
+    /** Whether an output has had its new partitions adopted since this term began. */
+    public boolean outdates(Term term) {
+        return outputs.stream().anyMatch(output -> term.number() < output.firstTerm());
+    }
+
+    public JobTopology with(int stage, InputState state) {
+        List<Input> changed = new ArrayList<>(inputs);
+        changed.set(stage, inputs.get(stage).with(state));
+        return new JobTopology(instance, List.copyOf(changed), outputs, producerTag);
+    }
+
+    /** The id that the job publishes under, given one that Kafka has allotted. */
+    public long producerIdFrom(long allotted) {
+        return ProducerTags.apply(producerTag, allotted);
+    }
+
+    /** Where an epoch starts: where its predecessors closed, unless its input has been reset in between. */
+    public Checkpoint startOf(Epoch epoch, Range range, List<Checkpoint> closings) {
+        int index = locate(range.partition()).index();
+        List<Checkpoint> carried = new ArrayList<>(closings);
+        for (InputState.Reset reset :
+                inputs.get(stageOf(range.partition())).state().resets()) {
+            carried.replaceAll(closing -> reset.partition() == index && reset.liesBetween(closing.epoch(), epoch)
+                    ? reset.applyTo(closing)
+                    : closing);
+        }
+        return Checkpoint.inherit(epoch, range, carried);
+    }
+
+    /** Of all stages together. */
+    public int inputPartitions() {
+        return firstPartitionOf(inputs.size());
+    }
+
+    public int firstPartitionOf(int stage) {
+        int first = 0;
+        for (int i = 0; i < stage; i++) {
+            first += inputs.get(i).partitions();
+        }
+        return first;
+    }
+
+    public IntStream partitionsOf(int stage) {
+        return IntStream.range(firstPartitionOf(stage), firstPartitionOf(stage + 1));
+    }
+
+    public int stageOf(int partition) {
+        int stage = 0;
+        while (partition >= firstPartitionOf(stage + 1)) {
+            stage++;
+        }
+        return stage;
+    }
+
+    /** Whether its stage may not process anything yet. */
+    public boolean awaitsTables(int partition) {
+        return !inputs.get(stageOf(partition)).state().awaits().isEmpty();
+    }
+
+    public boolean hasTimers(int partition) {
+        return inputs.get(stageOf(partition)).timers();
+    }
+
+    /** The partition to read: that of the very topic which the job's offsets belong to. */
+    public Partition source(int partition) {
+        Partition named = locate(partition);
+        return new Partition(
+                named.topic(),
+                named.index(),
+                inputs.get(stageOf(partition)).state().topicId());
+    }
+
+    /** The partition as Kafka knows it. */
+    public Partition locate(int partition) {
+        int stage = stageOf(partition);
+        return new Partition(inputs.get(stage).topic(), partition - firstPartitionOf(stage));
+    }
+}

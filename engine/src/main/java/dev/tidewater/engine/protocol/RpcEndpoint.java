@@ -1,0 +1,236 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Network.Lane;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.MalformedException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's end of the network: notices, and calls that end in a reply or a timeout. */
+public final class RpcEndpoint implements Network.Listener {
+    /** Whatever the node is at the moment: a term, a leader, a standby. */
+    public interface Handler {
+        /** The job whose state it holds, if it holds any. */
+        default String instance() {
+            return "";
+        }
+
+        /** Why it will have nothing to do with a node of this job, if so, as the predicate of a sentence. */
+        default Optional<String> objectionTo(JobId sender) {
+            return Optional.empty();
+        }
+
+        default void onNotice(Message.Notice notice) {}
+
+        default void onRequest(Request request, Consumer<Response> reply) {
+            reply.accept(new Response.Declined("this node cannot answer that now"));
+        }
+
+        default void onDisconnect(Address peer) {}
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(RpcEndpoint.class);
+
+    /**
+     * A source that is answering other calls is busy, not gone, and its twin is slower still. So a fetch from it is given
+     * this many more timeouts.
+     */
+    private static final int FETCH_EXTENSIONS = 8;
+
+    /** What {@link Network#send} takes. */
+    private static final int MOST_MESSAGE_BYTES = 32 << 20;
+
+    private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
+
+    private record Pending(Address peer, Consumer<Result<Response>> then) {}
+
+    private final Loop loop;
+    private final Network network;
+    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private final Map<Address, Long> lastReplyNanos = new HashMap<>();
+    private Handler handler = new Handler() {};
+    private long nextId;
+    private volatile Optional<JobId> job = Optional.empty();
+    private long nextWarningNanos = Long.MIN_VALUE;
+    private volatile @Nullable Consumer<Message> eavesdropper;
+
+    public RpcEndpoint(Loop loop, Network network, RandomGenerator random) {
+        this.loop = loop;
+        this.network = network;
+        // A reply meant for an earlier process at this address must match no call.
+        this.nextId = random.nextLong() >>> 2;
+        network.listen(this);
+    }
+
+    public Address address() {
+        return network.address();
+    }
+
+    /** The job that this node belongs to. May be called on any thread. */
+    public Optional<JobId> job() {
+        return job;
+    }
+
+    public void speakFor(JobId own) {
+        job = Optional.of(own);
+    }
+
+    public void handleWith(Handler newHandler) {
+        handler = newHandler;
+    }
+
+    /** For when the loop is stuck: from now on, urgent messages are also shown to this as they arrive, on any thread. */
+    public void eavesdrop(@Nullable Consumer<Message> listener) {
+        eavesdropper = listener;
+    }
+
+    /** May be called on any thread. */
+    public void send(Address peer, Message.Notice notice) {
+        network.send(peer, Lane.URGENT, Message.FORMAT.encode(notice));
+    }
+
+    /** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */
+    public <T extends Response> void call(
+            Address peer,
+            String instance,
+            Request request,
+            Class<T> answer,
+            Duration timeout,
+            Consumer<Result<T>> then) {
+        long id = nextId++;
+        pending.put(
+                id,
+                new Pending(
+                        peer,
+                        result -> then.accept(
+                                switch (result) {
+                                    case Result.Ok<Response>(Response.Declined(String reason)) ->
+                                        Result.failed(Result.Fault.REFUSED, reason);
+                                    case Result.Ok<Response>(Response response)
+                                    when answer.isInstance(response) -> Result.ok(answer.cast(response));
+                                    case Result.Ok<Response> _ ->
+                                        Result.failed(Result.Fault.REFUSED, peer + " gave the wrong kind of answer");
+                                    case Result.Failed<Response>(Result.Fault fault, String detail) ->
+                                        Result.failed(fault, detail);
+                                })));
+        // A call to a worker names the instance, which tells jobs apart already.
+        Optional<JobId> sender = instance.isEmpty() ? job : Optional.empty();
+        network.send(
+                peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), instance, request, sender)));
+        loop.schedule(timeout, () -> onTimeout(id, timeout, request instanceof Request.Fetch ? FETCH_EXTENSIONS : 0));
+    }
+
+    /** Fails the calls that wait for a peer, rather than let each run to its timeout. */
+    public void giveUpOn(Address peer) {
+        pending.entrySet().stream()
+                .filter(entry -> entry.getValue().peer().equals(peer))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(id -> fail(id, "is unreachable"));
+    }
+
+    @Override
+    public void onMessage(byte[] bytes) {
+        Message message;
+        try {
+            message = Message.FORMAT.decode(bytes);
+        } catch (MalformedException e) {
+            LOG.warn("Dropped a message: {}", e.getMessage());
+            return;
+        }
+        Optional<String> objection = message.sender().flatMap(handler::objectionTo);
+        if (objection.isPresent()) {
+            turnAway(message, "the controller at " + address() + " " + objection.get());
+            return;
+        }
+        switch (message) {
+            case Message.Notice notice -> handler.onNotice(notice);
+            case Message.Call call
+            when !call.instance().equals(handler.instance()) ->
+                reply(call, new Response.Declined(address() + " is not, or no longer, the node that was meant"));
+            case Message.Call call -> handler.onRequest(call.request(), response -> reply(call, response));
+            case Message.Reply reply -> {
+                Pending call = pending.remove(reply.id());
+                if (call != null) {
+                    lastReplyNanos.put(call.peer(), loop.nanos());
+                    call.then().accept(Result.ok(reply.response()));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onArrival(byte[] bytes) {
+        Consumer<Message> listener = eavesdropper;
+        if (listener != null) {
+            try {
+                listener.accept(Message.FORMAT.decode(bytes));
+            } catch (MalformedException e) {
+                LOG.warn("Dropped a message: {}", e.getMessage());
+            }
+        }
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+        lastReplyNanos.remove(peer);
+        giveUpOn(peer);
+        handler.onDisconnect(peer);
+    }
+
+    private void turnAway(Message message, String why) {
+        if (message instanceof Message.Call call) {
+            reply(call, new Response.Declined(why));
+        } else if (loop.nanos() >= nextWarningNanos) {
+            nextWarningNanos = loop.nanos() + BETWEEN_WARNINGS.toNanos();
+            LOG.warn("Ignored a worker, since {}", why);
+        }
+    }
+
+    private void reply(Message.Call call, Response response) {
+        Lane lane = switch (response) {
+            case Response.Bytes _, Response.Sections _, Response.WorkingSet _ -> Lane.BULK;
+            case Response.Value(ReadAnswer answer) when answer.bytes() > ReadAnswer.SMALL_BYTES -> Lane.BULK;
+            default -> Lane.URGENT;
+        };
+        int payloadBytes = switch (response) {
+            case Response.Bytes(byte[] bytes) -> bytes.length;
+            case Response.Value(ReadAnswer answer) -> answer.bytes();
+            default -> 0;
+        };
+        byte[] message = Message.FORMAT.encode(new Message.Reply(call.id(), response), payloadBytes);
+        if (message.length > MOST_MESSAGE_BYTES) {
+            reply(call, new Response.Declined(ReadAnswer.TOO_LARGE + "it has " + message.length + " bytes"));
+        } else {
+            network.send(call.caller(), lane, message);
+        }
+    }
+
+    private void onTimeout(long id, Duration timeout, int extensions) {
+        Pending call = pending.get(id);
+        Long replied = call == null ? null : lastReplyNanos.get(call.peer());
+        if (extensions > 0 && replied != null && loop.nanos() - replied < timeout.toNanos()) {
+            loop.schedule(timeout, () -> onTimeout(id, timeout, extensions - 1));
+        } else {
+            fail(id, "did not answer in time");
+        }
+    }
+
+    private void fail(long id, String why) {
+        Pending call = pending.remove(id);
+        if (call != null) {
+            call.then().accept(Result.failed(Result.Fault.UNAVAILABLE, call.peer() + " " + why));
+        }
+    }
+}

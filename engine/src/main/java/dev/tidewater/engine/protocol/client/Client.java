@@ -1,0 +1,266 @@
+package dev.tidewater.engine.protocol.client;
+
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.JobId;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Finds the leading controller or a key's owner, and tries again while either is changing. Used on the loop. */
+public final class Client {
+    /** How a standby's answer ends, unless it goes on to say what keeps it from leading. */
+    public static final String NOT_LEADING = " is not leading";
+
+    /** Is in the answer of a controller that will not take up the job until an operator acts. */
+    public static final String REFUSES = "refuses to start the job";
+
+    private static final Duration PATIENCE = Duration.ofSeconds(4);
+    private static final Duration PAUSE = Duration.ofMillis(20);
+
+    private final Loop loop;
+    private final RpcEndpoint exchange;
+    private final RandomGenerator random;
+    private final Duration callTimeout;
+    private final List<Address> controllers;
+    private int likelyLeader;
+
+    /** By stage. Old routes are kept until replaced, so that reads go on while there is no controller. */
+    private final Map<String, Routes> routes = new HashMap<>();
+
+    private String instance = "";
+
+    /** The job that the routes are of. */
+    private Optional<JobId> routedJob = Optional.empty();
+
+    /** The owners of those of a stage's partitions that have been asked for. */
+    private record Routes(Partitioner partitioner, int partitions, Map<Integer, List<Grant.Source>> owners) {
+        int partitionOf(byte[] key) {
+            return Keys.partition(partitioner, key, 0, key.length, partitions);
+        }
+    }
+
+    public Client(
+            Loop loop, RpcEndpoint exchange, RandomGenerator random, Settings settings, List<Address> controllers) {
+        this.loop = loop;
+        this.exchange = exchange;
+        this.random = random;
+        this.callTimeout = settings.failureTimeout();
+        this.controllers = List.copyOf(controllers);
+    }
+
+    /** A client that is a node of its own. */
+    public static Client start(
+            Loop loop, Network network, RandomGenerator random, Settings settings, List<Address> controllers) {
+        return new Client(loop, new RpcEndpoint(loop, network, random), random, settings, controllers);
+    }
+
+    /**
+     * Reads a key's committed view. Unless it may be stale, it is at least as new as every read that ended before this
+     * one began.
+     */
+    public void read(byte[] key, boolean allowStale, Consumer<Result<ReadAnswer>> then) {
+        read(new Request.Read(key, allowStale), then);
+    }
+
+    /** Reads any stage's view or cells, with the same guarantees. */
+    public void read(Request.Read request, Consumer<Result<ReadAnswer>> then) {
+        read(request, () -> true, then);
+    }
+
+    /** @param isWanted once it is false, the read is not tried again, and may never be answered */
+    public void read(Request.Read request, BooleanSupplier isWanted, Consumer<Result<ReadAnswer>> then) {
+        this.<Response.Value>persist(
+                attempt -> {
+                    if (isWanted.getAsBoolean()) {
+                        tryRead(request, attempt);
+                    }
+                },
+                deadline(),
+                result -> then.accept(result.map(Response.Value::answer)));
+    }
+
+    public void status(Consumer<Result<JobStatus>> then) {
+        this.<Response.Status>persist(
+                attempt -> tryController(new Request.Describe(), Response.Status.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Status::status)));
+    }
+
+    /** The status and more, with samples that go this far back. */
+    public void observe(long lastMillis, Consumer<Result<Observation>> then) {
+        this.<Response.Observed>persist(
+                attempt -> tryController(new Request.Observe(lastMillis), Response.Observed.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Observed::observation)));
+    }
+
+    /** If this fails, the command may or may not have been carried out. */
+    public void command(Command command, Consumer<Result<Verdict>> then) {
+        askVerdict(new Request.Order(random.nextLong(), command), then);
+    }
+
+    /** Finds out what a command would do, and changes nothing. */
+    public void preview(Command command, Consumer<Result<Verdict>> then) {
+        askVerdict(new Request.Preview(command), then);
+    }
+
+    /** Unless it is confirmed, this changes nothing. If a confirmed one fails, it may or may not have been applied. */
+    public void remedy(Remedy remedy, boolean confirmed, Consumer<Result<RemedyAnswer>> then) {
+        Request request = new Request.ApplyRemedy(random.nextLong(), remedy, confirmed);
+        this.<Response.Remedied>persist(
+                attempt -> tryController(request, Response.Remedied.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Remedied::answer)));
+    }
+
+    private void askVerdict(Request request, Consumer<Result<Verdict>> then) {
+        this.<Response.Decided>persist(
+                attempt -> tryController(request, Response.Decided.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Decided::verdict)));
+    }
+
+    /** Begins a savepoint. If this fails, it may or may not have been begun. */
+    public void save(String label, Consumer<Result<Response.Saves>> then) {
+        save(label, false, then);
+    }
+
+    /** @param stop whether the job is to process nothing after the savepoint, unless that fails */
+    public void save(String label, boolean stop, Consumer<Result<Response.Saves>> then) {
+        long nonce = random.nextLong();
+        saves(
+                new Request.Save(nonce, label, stop),
+                result -> then.accept(result.map(all -> all.only(SavepointId.of(all.job(), nonce)))));
+    }
+
+    public void saves(Request.OfSavepoints request, Consumer<Result<Response.Saves>> then) {
+        persist(attempt -> tryController(request, Response.Saves.class, attempt), deadline(), then);
+    }
+
+    private void tryRead(Request.Read request, Consumer<Result<Response.Value>> then) {
+        Optional<Address> known = ownerOf(request);
+        if (known.isEmpty()) {
+            locate(
+                    request,
+                    why -> ownerOf(request)
+                            .ifPresentOrElse(
+                                    owner -> exchange.call(
+                                            owner, instance, request, Response.Value.class, callTimeout, then),
+                                    () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, why))));
+            return;
+        }
+        exchange.call(known.get(), instance, request, Response.Value.class, callTimeout, result -> {
+            if (isFinal(result)) {
+                then.accept(result);
+            } else {
+                locate(request, why -> then.accept(result));
+            }
+        });
+    }
+
+    /** Refreshes a key's route, and passes on what to say if there still is none. */
+    private void locate(Request.Read read, Consumer<String> then) {
+        Optional<JobId> asking = exchange.job();
+        tryController(new Request.Locate(read.stage(), read.key()), Response.Owners.class, result -> {
+            switch (result) {
+                case Result.Ok<Response.Owners>(Response.Owners owners) -> {
+                    if (!instance.equals(owners.instance())) {
+                        routes.clear();
+                        instance = owners.instance();
+                    }
+                    routedJob = asking;
+                    Routes known = routes.computeIfAbsent(
+                            read.stage(), _ -> new Routes(owners.partitioner(), owners.partitions(), new HashMap<>()));
+                    known.owners().put(known.partitionOf(read.key()), owners.owners());
+                    then.accept("the key's range has no owner now");
+                }
+                case Result.Failed<Response.Owners> failed -> then.accept(failed.detail());
+            }
+        });
+    }
+
+    private Optional<Address> ownerOf(Request.Read read) {
+        int hash = Keys.hash(read.key());
+        return Stream.ofNullable(routes.get(read.stage()))
+                .filter(_ -> routedJob.equals(exchange.job()))
+                .flatMap(known -> known.owners().getOrDefault(known.partitionOf(read.key()), List.of()).stream())
+                .filter(owner -> owner.range().slice().contains(hash))
+                .map(Grant.Source::address)
+                .findFirst();
+    }
+
+    private <T extends Response> void tryController(Request request, Class<T> answer, Consumer<Result<T>> then) {
+        int asked = likelyLeader;
+        exchange.call(controllers.get(asked), "", request, answer, callTimeout, result -> {
+            if (result instanceof Result.Failed && likelyLeader == asked) {
+                likelyLeader = (asked + 1) % controllers.size();
+            }
+            then.accept(result);
+        });
+    }
+
+    private long deadline() {
+        return loop.nanos() + PATIENCE.toNanos();
+    }
+
+    private <T> void persist(Consumer<Consumer<Result<T>>> attempt, long deadlineNanos, Consumer<Result<T>> then) {
+        persist(attempt, deadlineNanos, Optional.empty(), then);
+    }
+
+    /** Whether to ask again would only get the same. */
+    private static boolean isFinal(Result<?> result) {
+        return !(result instanceof Result.Failed<?> failed) || failed.detail().startsWith(ReadAnswer.TOO_LARGE);
+    }
+
+    /** A refusal to start explains every other failure. After it come a leader's, a standby's trouble, and silence. */
+    private static int worth(Result<?> result) {
+        return switch (result) {
+            case Result.Ok<?> _ -> 5;
+            case Result.Failed<?> failed when isFinal(failed) -> 5;
+            case Result.Failed<?> failed when failed.detail().contains(REFUSES) -> 4;
+            case Result.Failed<?> failed when failed.detail().endsWith(NOT_LEADING) -> 0;
+            case Result.Failed<?> failed when failed.fault() != Result.Fault.REFUSED -> 1;
+            case Result.Failed<?> failed -> failed.detail().contains(NOT_LEADING) ? 2 : 3;
+        };
+    }
+
+    /** Of the failures, the last of those that say most is passed on. */
+    private <T> void persist(
+            Consumer<Consumer<Result<T>>> attempt,
+            long deadlineNanos,
+            Optional<Result<T>> earlier,
+            Consumer<Result<T>> then) {
+        attempt.accept(latest -> {
+            Result<T> result = earlier.filter(it -> worth(it) > worth(latest)).orElse(latest);
+            if (isFinal(result) || loop.nanos() >= deadlineNanos) {
+                then.accept(result);
+            } else {
+                loop.schedule(PAUSE, () -> persist(attempt, deadlineNanos, Optional.of(result), then));
+            }
+        });
+    }
+}

@@ -1,8 +1,0 @@
-/**
- * The state that a job sees: pages in memory, in front of whatever holds the rest.
- *
- * <p>Memory knows a key's cells only between certain names. Reading outside them is a <em>miss</em>, which parks the
- * call until a page has been loaded. What is loaded only fills gaps, so it never replaces a newer write, and
- * "not fetched" is never mistaken for "absent". A written page stays in memory until a snapshot holds its writes.
- */
-package dev.tidewater.engine.state;

@@ -1,0 +1,61 @@
+package dev.tidewater.engine.storage.cell;
+
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Some of a key's pages in one array. A new owner gets very many keys at once, and keeps each like this until it is first used.
+ *
+ * @param pages for each page its two bounds, each as what it does not share with the bound before, and then its cells
+ */
+public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
+    public static PackedKey of(byte[] key, List<Page> pages) {
+        int mostBytes = 0;
+        for (Page page : pages) {
+            mostBytes += page.from().length + page.until().length + page.cells().length + 2 * Long.BYTES;
+        }
+        ByteWriter out = new ByteWriter(mostBytes);
+        byte[] last = CellNames.FIRST;
+        for (Page page : pages) {
+            writeBound(out, last, page.from());
+            writeBound(out, page.from(), page.until());
+            out.writeSized(page.cells());
+            last = page.until();
+        }
+        return new PackedKey(key, out.toArray());
+    }
+
+    public List<Page> unpack() {
+        List<Page> unpacked = new ArrayList<>();
+        byte[] last = CellNames.FIRST;
+        for (ByteReader in = new ByteReader(pages); in.remaining() > 0; ) {
+            byte[] from = readBound(in, last);
+            last = readBound(in, from);
+            unpacked.add(new Page(from, last, in.readSized()));
+        }
+        return unpacked;
+    }
+
+    private static void writeBound(ByteWriter out, byte[] before, byte[] bound) {
+        int mismatch = Arrays.mismatch(before, bound);
+        int shared = mismatch < 0 ? bound.length : mismatch;
+        out.writeVarLong(shared).writeVarLong(bound.length - shared).write(bound, shared, bound.length - shared);
+    }
+
+    private static byte[] readBound(ByteReader in, byte[] before) {
+        int shared = in.readVarInt();
+        int suffix = in.readVarInt();
+        int suffixStart = in.skip(suffix);
+        if (shared > before.length) {
+            throw new MalformedException("a page's bound shares more than the bound before it has");
+        }
+        byte[] bound = Arrays.copyOf(before, shared + suffix);
+        System.arraycopy(in.array(), suffixStart, bound, shared, suffix);
+        return bound;
+    }
+}

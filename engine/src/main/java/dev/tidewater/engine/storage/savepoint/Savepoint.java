@@ -1,0 +1,180 @@
+package dev.tidewater.engine.storage.savepoint;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.OutputMark;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.WireFormat;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A savepoint's manifest. Every build reads the manifests of all earlier ones, so a field that is added here, or to a
+ * record that this one holds, must be able to be absent: an {@code Optional} where absence means "not known".
+ *
+ * @param label whatever the operator wanted to remember it by
+ * @param inputs one for each stage; their partitions are numbered one after another in the parts' ranges
+ * @param writers all code that may have written its state
+ * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
+ * @param publisher empty if it was taken by a build that did not keep this; an import has at most the sizes
+ * @param timeless the records that hung as their time was read, and that some parts may have passed without it
+ */
+public record Savepoint(
+        @Field(1) SavepointId id,
+        @Field(2) String job,
+        @Field(3) String label,
+        @Field(4) long takenMillis,
+        @Field(5) List<Input> inputs,
+        @Field(6) List<JobSchema> writers,
+        @Field(7) List<Checkpoint> parts,
+        @Field(70) Optional<Publisher> publisher,
+        @Field(140) List<Timeless> timeless) {
+    public static final WireFormat<Savepoint> FORMAT =
+            new WireFormat<>(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
+
+    public Savepoint(
+            SavepointId id,
+            String job,
+            String label,
+            long takenMillis,
+            List<Input> inputs,
+            List<JobSchema> writers,
+            List<Checkpoint> parts,
+            Optional<Publisher> publisher) {
+        this(id, job, label, takenMillis, inputs, writers, parts, publisher, List.of());
+    }
+
+    /** Of a job about whose results nothing is known. */
+    public Savepoint(
+            SavepointId id,
+            String job,
+            String label,
+            long takenMillis,
+            List<Input> inputs,
+            List<JobSchema> writers,
+            List<Checkpoint> parts) {
+        this(id, job, label, takenMillis, inputs, writers, parts, Optional.empty());
+    }
+
+    /**
+     * Where the saved job published.
+     *
+     * @param stopped whether it stopped at this savepoint, and so publishes nothing that comes after it
+     * @param marks where its outputs ended when it had stopped; an earlier build kept none
+     * @param sizes of its outputs; an earlier build kept none
+     */
+    public record Publisher(
+            @Field(1) List<String> outputs,
+            @Field(2) boolean stopped,
+            @Field(170) List<OutputMark> marks,
+            @Field(164) List<OutputSize> sizes) {
+        public Publisher(List<String> outputs, boolean stopped) {
+            this(outputs, stopped, List.of(), List.of());
+        }
+
+        /** An import may have been edited, so it accounts for no output, and has stopped no job. */
+        public static Optional<Publisher> ofImport(List<OutputSize> sizes) {
+            return sizes.isEmpty() ? Optional.empty() : Optional.of(new Publisher(List.of(), false, List.of(), sizes));
+        }
+
+        public boolean isOfImport() {
+            return outputs.isEmpty() && !sizes.isEmpty();
+        }
+    }
+
+    /** The number of partitions that the saved job spread an output's keys over. */
+    public record OutputSize(
+            @Field(1) String topic, @Field(2) int partitions) {}
+
+    /**
+     * What one stage read.
+     *
+     * @param topicId that of the topic which the parts' offsets belong to; version 0.1 did not keep it
+     */
+    public record Input(
+            @Field(1) String stage,
+            @Field(2) String topic,
+            @Field(3) boolean isInternal,
+            @Field(4) int partitions,
+            @Field(5) Optional<TopicId> topicId) {
+        /** Of an unknown topic of that name. */
+        public Input(String stage, String topic, boolean isInternal, int partitions) {
+            this(stage, topic, isInternal, partitions, Optional.empty());
+        }
+    }
+
+    /** A record of a stage's input that moves no watermark. */
+    public record Timeless(
+            @Field(1) String stage,
+            @Field(2) int partition,
+            @Field(3) long offset) {}
+
+    /** One partition of a stage's input. */
+    public record Place(Input input, int partition) {}
+
+    /** Empty if they are not known. */
+    public List<OutputSize> outputSizes() {
+        return publisher.map(Publisher::sizes).orElse(List.of());
+    }
+
+    public Place placeOf(Checkpoint part) {
+        int partition = part.range().partition();
+        for (Input input : inputs) {
+            if (partition < input.partitions()) {
+                return new Place(input, partition);
+            }
+            partition -= input.partitions();
+        }
+        throw new IllegalArgumentException("savepoint " + id + " has no input for " + part.range());
+    }
+
+    /** The parts of one partition of a stage's input, in the order of their slices. */
+    public List<Checkpoint> partsOf(int stage, int partition) {
+        int number =
+                inputs.subList(0, stage).stream().mapToInt(Input::partitions).sum() + partition;
+        return parts.stream()
+                .filter(part -> part.range().partition() == number)
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList();
+    }
+
+    /** The first part of its job that it does not cover, if there is any. */
+    public Optional<String> gap() {
+        List<String> stages = inputs.stream().map(Input::stage).toList();
+        for (JobSchema writer : writers) {
+            if (!writer.stageNames().equals(stages)) {
+                return Optional.of("it has the stages %s, but its job has %s".formatted(stages, writer.stageNames()));
+            }
+        }
+        int[] coveredUntil = new int[inputs.stream().mapToInt(Input::partitions).sum()];
+        for (Range range : parts.stream().map(Checkpoint::range).sorted().toList()) {
+            if (range.partition() < coveredUntil.length && range.slice().from() == coveredUntil[range.partition()]) {
+                coveredUntil[range.partition()] = range.slice().until();
+            }
+        }
+        return IntStream.range(0, coveredUntil.length)
+                .filter(partition -> coveredUntil[partition] < Slice.ALL.until())
+                .mapToObj(partition -> "it lacks keys of " + Range.whole(partition))
+                .findFirst();
+    }
+
+    public List<SstFile> runs() {
+        return parts.stream()
+                .flatMap(part -> part.layers().stream())
+                .map(SstView::run)
+                .distinct()
+                .toList();
+    }
+
+    public long bytes() {
+        return runs().stream().mapToLong(SstFile::size).sum();
+    }
+}

@@ -1,0 +1,216 @@
+package dev.tidewater.engine.storage.savepoint;
+
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * An external sort that turns cells in any order into runs in the store. It blocks, and is for one thread.
+ *
+ * <p>Cells are gathered in memory by their bucket, which is usually a partition, spilled to the disk as small runs, and merged.
+ * Of two cells with one key and name in a bucket, the later is kept.
+ */
+public final class SstSorter implements AutoCloseable {
+    private static final int FAN_IN = 32;
+    private static final int CACHE_BYTES = 4 << 20;
+    private static final int MAX_RUNS_PER_FAMILY = 8;
+
+    /** What sorting a group takes besides its bytes. */
+    private static final int GROUP_OVERHEAD_BYTES = 128;
+
+    /** One family of one bucket. */
+    private static final class Pile {
+        final ColumnFamily family;
+
+        /** Its spilled runs, by how often they have been merged, each level newest first. */
+        final List<List<SstView>> levels = new ArrayList<>();
+
+        ByteWriter buffer = new ByteWriter(256);
+        long bufferedBytes;
+
+        Pile(ColumnFamily family) {
+            this.family = family;
+        }
+    }
+
+    private final Disk disk;
+    private final ObjectStore store;
+    private final SstFiles files;
+    private final int bufferBytes;
+    private final Supplier<String> runNames;
+    private final Map<Integer, Map<ColumnFamily, Pile>> buckets = new TreeMap<>();
+    private final Set<String> localFiles = new LinkedHashSet<>();
+    private long bufferedBytes;
+
+    /** @param runNames gives names that nobody else uses */
+    public SstSorter(Disk disk, ObjectStore store, int blockBytes, int bufferBytes, Supplier<String> runNames) {
+        this.disk = disk;
+        this.store = store;
+        this.files = new SstFiles(disk, store, blockBytes, CACHE_BYTES);
+        this.bufferBytes = bufferBytes;
+        this.runNames = runNames;
+    }
+
+    /** Adds some cells of one key, which are in order and all of one family. */
+    public void add(int bucket, ColumnFamily family, byte[] key, byte[] cells, int offset, int length)
+            throws IOException {
+        Pile pile = buckets.computeIfAbsent(bucket, _ -> new EnumMap<>(ColumnFamily.class))
+                .computeIfAbsent(family, Pile::new);
+        Groups.write(pile.buffer, Keys.hash(key), key, cells, offset, length);
+        int bytes = key.length + length + GROUP_OVERHEAD_BYTES;
+        pile.bufferedBytes += bytes;
+        bufferedBytes += bytes;
+        if (bufferedBytes >= bufferBytes) {
+            for (Map<ColumnFamily, Pile> piles : buckets.values()) {
+                for (Pile each : piles.values()) {
+                    spill(each);
+                }
+            }
+        }
+    }
+
+    /** Empties a bucket into a visitor, one family after the other and each in order. The visitor may add to other buckets. */
+    public void drain(int bucket, SstFiles.GroupVisitor visitor) throws IOException {
+        for (List<SstView> spilled : take(bucket)) {
+            SstView whole = merge(spilled);
+            files.scan(whole, visitor);
+            delete(whole.run().name());
+        }
+    }
+
+    /**
+     * Empties a bucket into the store. No two runs of a family overlap.
+     *
+     * @param runBytes a family that is larger is cut into up to eight equal slices
+     */
+    public List<SstView> upload(int bucket, long runBytes) throws IOException {
+        List<SstView> uploaded = new ArrayList<>();
+        for (List<SstView> spilled : take(bucket)) {
+            long bytes = spilled.stream().mapToLong(SstView::bytes).sum();
+            int pieces = 1;
+            while (pieces < MAX_RUNS_PER_FAMILY && bytes / pieces > runBytes) {
+                pieces *= 2;
+            }
+            int width = Keys.HASH_LIMIT / pieces;
+            for (int from = 0; from < Keys.HASH_LIMIT; from += width) {
+                Slice slice = new Slice(from, from + width);
+                Optional<SstFile> run = pieces == 1 ? Optional.of(merge(spilled).run()) : mergeWithin(slice, spilled);
+                if (run.isPresent()) {
+                    uploaded.add(upload(run.get()));
+                }
+            }
+            deleteAll(spilled);
+        }
+        return uploaded;
+    }
+
+    /** Deletes what it has on the disk. */
+    @Override
+    public void close() throws IOException {
+        for (String name : List.copyOf(localFiles)) {
+            delete(name);
+        }
+    }
+
+    private SstView upload(SstFile run) throws IOException {
+        store.upload(run.name(), disk, run.size());
+        delete(run.name());
+        SstView layer = new SstView(run, run.slice());
+        // The checksums of its blocks show whether the disk gave back what was written.
+        files.scan(layer, _ -> true);
+        return layer;
+    }
+
+    /** For each family that has cells, its runs, newest first. */
+    private List<List<SstView>> take(int bucket) throws IOException {
+        List<List<SstView>> families = new ArrayList<>();
+        for (Pile pile : buckets.getOrDefault(bucket, Map.of()).values()) {
+            spill(pile);
+            if (!pile.levels.isEmpty()) {
+                families.add(pile.levels.stream().flatMap(List::stream).toList());
+            }
+        }
+        buckets.remove(bucket);
+        return families;
+    }
+
+    private void spill(Pile pile) throws IOException {
+        if (pile.bufferedBytes == 0) {
+            return;
+        }
+        List<byte[]> groups = List.of(pile.buffer.toArray());
+        pile.buffer = new ByteWriter(256);
+        bufferedBytes -= pile.bufferedBytes;
+        pile.bufferedBytes = 0;
+        Optional<SstFile> run = files.fold(newFile(), pile.family, Slice.ALL, groups);
+        if (run.isPresent()) {
+            stack(pile, 0, new SstView(run.get(), Slice.ALL));
+        }
+    }
+
+    private void stack(Pile pile, int level, SstView layer) throws IOException {
+        if (pile.levels.size() == level) {
+            pile.levels.add(new ArrayList<>());
+        }
+        List<SstView> peers = pile.levels.get(level);
+        peers.addFirst(layer);
+        if (peers.size() == FAN_IN) {
+            SstView merged = merge(peers);
+            peers.clear();
+            stack(pile, level + 1, merged);
+        }
+    }
+
+    /** Replaces runs by one. */
+    private SstView merge(List<SstView> newestFirst) throws IOException {
+        if (newestFirst.size() == 1) {
+            return newestFirst.getFirst();
+        }
+        SstFile run = mergeWithin(Slice.ALL, newestFirst).orElseThrow();
+        deleteAll(newestFirst);
+        return new SstView(run, Slice.ALL);
+    }
+
+    private Optional<SstFile> mergeWithin(Slice slice, List<SstView> newestFirst) throws IOException {
+        List<SstView> within = newestFirst.stream()
+                .map(layer -> new SstView(layer.run(), slice))
+                .toList();
+        return files.merge(newFile(), within, false, () -> false);
+    }
+
+    private String newFile() {
+        String name = runNames.get();
+        localFiles.add(name);
+        return name;
+    }
+
+    private void deleteAll(List<SstView> layers) throws IOException {
+        for (SstView layer : layers) {
+            delete(layer.run().name());
+        }
+    }
+
+    private void delete(String name) throws IOException {
+        if (localFiles.remove(name)) {
+            files.forget(name);
+            disk.delete(name);
+        }
+    }
+}

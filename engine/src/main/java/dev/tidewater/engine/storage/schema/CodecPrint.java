@@ -1,0 +1,125 @@
+package dev.tidewater.engine.storage.schema;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.RecordFormat;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.storage.schema.JobSchema.Formats;
+import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
+import dev.tidewater.engine.wire.Field;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The fingerprint of a hand-written codec. Stored bytes do not show what they mean, so such a codec may change only together
+ * with its format, or if an operator vouches for it.
+ *
+ * @param hash see {@link CodecCode}
+ */
+public record CodecPrint(@Field(1) Place place, @Field(2) String hash) {
+    /**
+     * Where a codec is used.
+     *
+     * @param state empty for the stage's internal topic
+     */
+    public record Place(
+            @Field(1) String stage,
+            @Field(2) String state,
+            @Field(3) boolean isOfKeys) {
+        String name() {
+            return state.isEmpty() ? stage : state;
+        }
+    }
+
+    static List<CodecPrint> allIn(Job job) {
+        List<CodecPrint> prints = new ArrayList<>();
+        for (Stage<?, ?> stage : job.stages()) {
+            if (stage.isInternal()) {
+                of(new Place(stage.name(), "", true), stage.keyCodec()).forEach(prints::add);
+                of(new Place(stage.name(), "", false), stage.valueCodec()).forEach(prints::add);
+            }
+            stage.states().forEach(spec -> prints.addAll(allIn(stage.name(), spec)));
+        }
+        return prints;
+    }
+
+    static List<CodecPrint> allIn(String stage, StateSpec spec) {
+        Place values = new Place(stage, spec.name(), false);
+        Stream<CodecPrint> prints = switch (spec) {
+            case ValueSpec<?> value -> of(values, value.codec());
+            case ListSpec<?> list -> of(values, list.codec());
+            case MapSpec<?, ?> map ->
+                Stream.concat(of(new Place(stage, spec.name(), true), map.keyCodec()), of(values, map.valueCodec()));
+        };
+        return prints.toList();
+    }
+
+    /** Why changed code must not follow these writers, if it must not. Any of them that claims the same format may be its equal. */
+    public static Optional<String> obstacle(JobSchema reader, List<JobSchema> writers) {
+        List<Map<Place, Formats>> stored =
+                writers.stream().map(CodecPrint::placesIn).toList();
+        for (Map.Entry<Place, Formats> use : placesIn(reader).entrySet()) {
+            Place place = use.getKey();
+            List<String> hashes = new ArrayList<>();
+            for (int i = 0; i < writers.size(); i++) {
+                Formats then = stored.get(i).get(place);
+                if (then != null && claimsNoChange(use.getValue(), then)) {
+                    hashes.add(hashAt(place, writers.get(i)));
+                }
+            }
+            if (!hashes.isEmpty()
+                    && !hashes.contains(hashAt(place, reader))
+                    && !reader.sameFields().contains(place.name())) {
+                String what =
+                        hashes.stream().allMatch(String::isEmpty) ? "was not recorded for earlier code" : "has changed";
+                return Optional.of(
+                        "its stage %s keeps %s with a hand-written codec that %s, and its format() does not say whether stored bytes mean what they did. If they do, give --same-fields %s. If not, give the new layout a format() of its own, and list the stored one in olderFormats()"
+                                .formatted(place.stage(), place.name(), what, place.name()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A wrapper's format changes with the fields of a record inside it, which says nothing about the wrapper. */
+    private static boolean claimsNoChange(Formats now, Formats then) {
+        return now.older().equals(then.older())
+                && (JobSchema.areAlike(now.written(), then.written())
+                        || RecordFormat.areVersions(now.written(), then.written()));
+    }
+
+    private static String hashAt(Place place, JobSchema schema) {
+        return schema.prints().stream()
+                .filter(print -> print.place().equals(place))
+                .map(CodecPrint::hash)
+                .findFirst()
+                .orElse("");
+    }
+
+    private static Map<Place, Formats> placesIn(JobSchema schema) {
+        Map<Place, Formats> places = new LinkedHashMap<>();
+        Formats ofKeys = new Formats("", List.of());
+        for (StageSchema stage : schema.stages()) {
+            stage.records().ifPresent(records -> {
+                places.put(new Place(stage.name(), "", true), ofKeys);
+                places.put(new Place(stage.name(), "", false), records);
+            });
+            for (JobSchema.StateSchema state : stage.states()) {
+                places.put(new Place(stage.name(), state.name(), true), ofKeys);
+                places.put(new Place(stage.name(), state.name(), false), state.values());
+            }
+        }
+        return places;
+    }
+
+    private static Stream<CodecPrint> of(Place place, Codec<?> codec) {
+        return CodecCode.hashOf(codec).map(hash -> new CodecPrint(place, hash)).stream();
+    }
+}

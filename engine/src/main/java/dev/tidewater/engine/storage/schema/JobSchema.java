@@ -1,0 +1,399 @@
+package dev.tidewater.engine.storage.schema;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.RecordFormat;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.StoredExpiry;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The parts of a job's code that its stored state depends on.
+ *
+ * @param abandoned the names of state, and of fields of state, that it may leave unread
+ * @param namesLostFields false if it is from a build that let code drop a stored field without naming it
+ * @param sameFields the states and internal topics of which an operator has said that no stored field is lost or retyped
+ * @param prints those of its hand-written codecs. Earlier releases took none
+ */
+public record JobSchema(
+        @Field(1) List<StageSchema> stages,
+        @Field(2) List<String> abandoned,
+        @Field(value = 3, optional = true) boolean namesLostFields,
+        @Field(60) List<String> sameFields,
+        @Field(108) List<CodecPrint> prints) {
+    private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
+    private static final String WITH_TIMERS = " and with onTimer(...)";
+    private static final String WITHOUT_TIMERS = " and without onTimer(...)";
+    /**
+     * @param wiring everything that decides which records reach which key, when, and where ranges may be cut, in words for an error message
+     * @param records the values in its input, if that is an internal topic
+     * @param keyFields those of its keys, if the job's own codec writes them and describes them
+     * @param sides which stages feed which side, if its records are those of a join
+     */
+    public record StageSchema(
+            @Field(1) String name,
+            @Field(2) String wiring,
+            @Field(3) String keyFormat,
+            @Field(4) Optional<Formats> records,
+            @Field(5) List<StateSchema> states,
+            @Field(value = 6, optional = true) String keyFields,
+            @Field(value = 7, optional = true) String sides) {
+
+        /** What it would have been on another topic. */
+        StageSchema reading(Optional<String> topic) {
+            String moved = topic.map(
+                            other -> SOURCE.matcher(wiring).replaceFirst("reads " + other + " partitioned by $2"))
+                    .orElse(wiring);
+            return new StageSchema(name, moved, keyFormat, records, states, keyFields, sides);
+        }
+
+        /** What it would have been with an onTimer(...) that it never used. */
+        StageSchema withTimers() {
+            return new StageSchema(
+                    name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states, keyFields, sides);
+        }
+    }
+
+    /**
+     * @param keyFormat that of a map's keys
+     * @param keyFields those of a map's keys, if their codec describes them
+     * @param clock by which it expires, if it does. Earlier builds did not say
+     */
+    public record StateSchema(
+            @Field(1) String name,
+            @Field(2) Kind kind,
+            @Field(3) String keyFormat,
+            @Field(4) Formats values,
+            @Field(value = 5, optional = true) String keyFields,
+            @Field(value = 158, optional = true) String clock) {
+        StateSchema(String name, Kind kind, String keyFormat, Formats values, String keyFields) {
+            this(name, kind, keyFormat, values, keyFields, "");
+        }
+
+        StateSchema expiringIn(Timer.Domain domain) {
+            String words = domain == Timer.Domain.EVENT_TIME ? "event time" : "processing time";
+            return new StateSchema(name, kind, keyFormat, values, keyFields, words);
+        }
+    }
+
+    /** How a state is laid out in cells. */
+    public enum Kind {
+        @Case(1)
+        VALUE,
+        @Case(2)
+        MAP,
+        @Case(3)
+        LIST
+    }
+
+    /**
+     * What a codec writes, and what else it reads. One that does not name its format is taken at its word.
+     *
+     * @param parts the innermost codecs that it is made of, or itself, where they say more than its format does
+     */
+    public record Formats(
+            @Field(1) String written,
+            @Field(2) List<String> older,
+            @Field(3) List<Part> parts) {
+        public Formats(String written, List<String> older) {
+            this(written, older, List.of());
+        }
+
+        public static Formats of(Codec<?> codec) {
+            List<Part> parts = innermost(codec)
+                    .map(part -> new Part(part.format(), olderFormatsOf(part), part.describeFields()))
+                    .toList();
+            boolean sayMore = parts.size() > 1 || !parts.getFirst().fields().isEmpty();
+            return new Formats(codec.format(), olderFormatsOf(codec), sayMore ? parts : List.of());
+        }
+
+        public boolean canRead(String format) {
+            return areAlike(written, format)
+                    || older.contains(format)
+                    || (RecordFormat.areVersions(written, format)
+                            && RecordFormat.obstacle(written, format).isEmpty());
+        }
+
+        /** Whether it decodes what was stored, although it may skip some fields. */
+        boolean canRead(Formats stored) {
+            return canRead(stored.written()) && changeSince(stored).isEmpty();
+        }
+
+        /** The change to a field or a part that keeps it from reading what was stored, if that is the trouble. */
+        Optional<String> changeSince(Formats stored) {
+            if (readsWithALoss(stored.written())
+                    || partsBeside(stored)
+                            .anyMatch(both -> both.now()
+                                    .formats()
+                                    .readsWithALoss(both.then().written()))) {
+                return Optional.of(
+                        "its Avro schema would round a stored number, read bytes as text, or read a removed symbol as"
+                                + " the enum's default; put that type back or, if that is meant, add withLossyUpgrades() to the codec");
+            }
+            return Stream.concat(
+                            descriptionsBeside(stored)
+                                    .flatMap(both -> RecordFormat.obstacle(both.now(), both.then()).stream()),
+                            partsBeside(stored)
+                                    .filter(both -> !both.now()
+                                            .formats()
+                                            .canRead(both.then().written()))
+                                    .map(both -> "a part of it is declared as '%s', but stored as '%s'"
+                                            .formatted(
+                                                    both.now().written(),
+                                                    both.then().written())))
+                    .findFirst();
+        }
+
+        private boolean readsWithALoss(String format) {
+            return older.contains(format + "/lossy");
+        }
+
+        Stream<RecordFormat.LostField> lostFields(Formats stored) {
+            return descriptionsBeside(stored)
+                    .flatMap(both -> RecordFormat.lostFields(both.now(), both.then()).stream())
+                    .distinct();
+        }
+
+        boolean hasField(String path) {
+            return RecordFormat.hasField(written, path)
+                    || parts.stream().anyMatch(part -> RecordFormat.hasField(part.written() + part.fields(), path));
+        }
+
+        /** Whether a codec in it lists fields that its format does not show. */
+        boolean describesFields() {
+            return parts.stream().anyMatch(part -> !part.fields().isEmpty());
+        }
+
+        /** Whether it describes the fields of some part whose stored fields nobody described, and claims no change of format. */
+        boolean cannotBeComparedWith(Formats stored) {
+            if (older.contains(stored.written())) {
+                return false;
+            }
+            return stored.parts().isEmpty()
+                    ? describesFields()
+                    : partsBeside(stored)
+                            .anyMatch(both -> both.now().describesMoreThan(both.then())
+                                    && !both.now().older().contains(both.then().written()));
+        }
+
+        /** Whether it claims the very format of something whose fields were described, and describes none itself. */
+        boolean isSilentAbout(Formats stored) {
+            if (parts.isEmpty()) {
+                return !written.isEmpty()
+                        && written.equals(stored.written())
+                        && stored.parts().stream()
+                                .anyMatch(part -> !part.fields().isEmpty());
+            }
+            return partsBeside(stored)
+                    .anyMatch(both -> both.now().written().equals(both.then().written())
+                            && both.now().fields().isEmpty()
+                            && !both.then().fields().isEmpty());
+        }
+
+        /** The lists of fields that are versions of each other. A codec that lists a stored format as older vouches for it. */
+        private Stream<Both<String>> descriptionsBeside(Formats stored) {
+            Stream<Both<String>> whole = older.contains(stored.written())
+                    ? Stream.empty()
+                    : Stream.of(new Both<>(written, stored.written()));
+            Stream<Both<String>> ofParts = partsBeside(stored)
+                    .flatMap(both -> Stream.concat(
+                            both.now().formats().descriptionsBeside(both.then().formats()),
+                            Stream.of(
+                                    new Both<>(both.now().fields(), both.then().fields()))));
+            return Stream.concat(whole, ofParts).filter(both -> RecordFormat.areVersions(both.now(), both.then()));
+        }
+
+        private Stream<Both<Part>> partsBeside(Formats stored) {
+            return IntStream.range(0, parts.size() == stored.parts().size() ? parts.size() : 0)
+                    .mapToObj(i -> new Both<>(parts.get(i), stored.parts().get(i)));
+        }
+    }
+
+    /** A codec that is not wrapped around another. */
+    public record Part(
+            @Field(1) String written,
+            @Field(2) List<String> older,
+            @Field(3) String fields) {
+        Formats formats() {
+            return new Formats(written, older);
+        }
+
+        boolean describesMoreThan(Part other) {
+            return (!fields.isEmpty() && other.fields.isEmpty())
+                    || (fields.contains(RecordFormat.IN_DETAIL) && !other.fields.contains(RecordFormat.IN_DETAIL));
+        }
+    }
+
+    private record Both<T>(T now, T then) {}
+
+    public JobSchema(List<StageSchema> stages, List<String> abandoned, boolean namesLostFields) {
+        this(stages, abandoned, namesLostFields, List.of(), List.of());
+    }
+
+    public JobSchema withPrints(List<CodecPrint> taken) {
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, List.copyOf(taken));
+    }
+
+    public JobSchema withSameFields(List<String> names) {
+        return new JobSchema(
+                stages,
+                abandoned,
+                namesLostFields,
+                names.stream().distinct().sorted().toList(),
+                prints);
+    }
+
+    public static JobSchema of(Job job, List<String> abandoned) {
+        return new JobSchema(
+                job.stages().stream().map(stage -> describe(job, stage)).toList(),
+                abandoned.stream().sorted().toList(),
+                true);
+    }
+
+    public List<String> stageNames() {
+        return stages.stream().map(StageSchema::name).toList();
+    }
+
+    /** This as the past of a new job, which is laid out afresh and so may have timers where this had none. */
+    public JobSchema inheritedBy(JobSchema heir) {
+        return new JobSchema(
+                stages.stream()
+                        .map(stage -> heir.hasTimersIn(stage.name()) ? stage.withTimers() : stage)
+                        .map(stage -> stage.reading(heir.topicOf(stage.name())))
+                        .toList(),
+                abandoned,
+                namesLostFields,
+                sameFields,
+                prints);
+    }
+
+    /** How a stage divides its keys among partitions, unless it reads an internal topic. */
+    public Optional<Partitioner> partitionerOf(String name) {
+        return sourceOf(name).map(source -> Partitioner.valueOf(source.group(2)));
+    }
+
+    private Optional<String> topicOf(String name) {
+        return sourceOf(name).map(source -> source.group(1));
+    }
+
+    private Optional<Matcher> sourceOf(String name) {
+        return stages.stream()
+                .filter(stage -> stage.name().equals(name))
+                .map(stage -> SOURCE.matcher(stage.wiring()))
+                .filter(Matcher::lookingAt)
+                .findFirst();
+    }
+
+    public boolean hasEventTimeIn(String name) {
+        return stages.stream()
+                .anyMatch(stage -> stage.name().equals(name) && stage.wiring().contains(", with event time"));
+    }
+
+    boolean declares(String stageName, String state) {
+        return stages.stream()
+                .filter(stage -> stage.name().equals(stageName))
+                .flatMap(stage -> stage.states().stream())
+                .anyMatch(declared -> declared.name().equals(state));
+    }
+
+    private boolean hasTimersIn(String name) {
+        return stages.stream()
+                .anyMatch(stage -> stage.name().equals(name) && stage.wiring().endsWith(WITH_TIMERS));
+    }
+
+    static boolean areAlike(String oneFormat, String other) {
+        return oneFormat.isEmpty() || other.isEmpty() || oneFormat.equals(other);
+    }
+
+    private static List<String> olderFormatsOf(Codec<?> codec) {
+        return codec.olderFormats().stream().sorted().toList();
+    }
+
+    private static Stream<Codec<?>> innermost(Codec<?> codec) {
+        return codec.parts().isEmpty()
+                ? Stream.of(codec)
+                : codec.parts().stream().flatMap(JobSchema::innermost);
+    }
+
+    private static String fieldsOf(Codec<?> codec) {
+        return innermost(codec).map(Codec::describeFields).collect(Collectors.joining());
+    }
+
+    private static String sidesOf(Codec<?> codec) {
+        return codec.parts().isEmpty()
+                ? ""
+                : codec.describeFields()
+                        + codec.parts().stream().map(JobSchema::sidesOf).collect(Collectors.joining());
+    }
+
+    private static StageSchema describe(Job job, Stage<?, ?> stage) {
+        String source = stage.isInternal()
+                ? "reads the internal topic %s from %s"
+                        .formatted(
+                                stage.input(),
+                                job.sendersTo(stage).stream().map(Stage::name).toList())
+                : "reads %s partitioned by %s".formatted(stage.input(), stage.partitioner());
+        return new StageSchema(
+                stage.name(),
+                source + (job.hasEventTime(stage) ? ", with" : ", without") + " event time"
+                        + (stage.onTimer() == null ? WITHOUT_TIMERS : WITH_TIMERS),
+                stage.isInternal()
+                        ? stage.keyCodec().keyFormat()
+                        : stage.keyCodec().format(),
+                stage.isInternal() ? Optional.of(Formats.of(stage.valueCodec())) : Optional.empty(),
+                stage.states().stream()
+                        .map(spec -> describe(stage, spec))
+                        .sorted(Comparator.comparing(StateSchema::name))
+                        .toList(),
+                stage.isInternal() ? fieldsOf(stage.keyCodec()) : "",
+                stage.isInternal() ? sidesOf(stage.valueCodec()) : "");
+    }
+
+    private static StateSchema describe(Stage<?, ?> stage, StateSpec spec) {
+        StateSchema state = describe(spec);
+        return StoredExpiry.of(stage).values().stream()
+                .filter(expiry -> expiry.isStoredAs(spec.name()))
+                .findFirst()
+                .map(expiry -> state.expiringIn(expiry.domain()))
+                .orElse(state);
+    }
+
+    /** The names alone, which is all that a read needs to compare. */
+    public static Formats formatsOf(StateSpec spec) {
+        Codec<?> values = switch (spec) {
+            case ValueSpec<?> value -> value.codec();
+            case ListSpec<?> list -> list.codec();
+            case MapSpec<?, ?> map -> map.valueCodec();
+        };
+        return new Formats(values.format(), olderFormatsOf(values));
+    }
+
+    static StateSchema describe(StateSpec spec) {
+        return switch (spec) {
+            case ValueSpec<?> value -> new StateSchema(spec.name(), Kind.VALUE, "", Formats.of(value.codec()), "");
+            case ListSpec<?> list -> new StateSchema(spec.name(), Kind.LIST, "", Formats.of(list.codec()), "");
+            case MapSpec<?, ?> map ->
+                new StateSchema(
+                        spec.name(),
+                        Kind.MAP,
+                        map.keyCodec().keyFormat(),
+                        Formats.of(map.valueCodec()),
+                        fieldsOf(map.keyCodec()));
+        };
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidewater.engine.storage.sst;
+
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * How a block lies in a file: {@code PLAIN, content, checksum} or {@code LZ4, content length, compressed, checksum}.
+ * The checksum also covers the run's name and the block's position, so good bytes in the wrong place fail too. No kind
+ * is zero, so a hole in a sparse copy never passes.
+ */
+final class BlockFormat {
+    private static final int PLAIN = 1;
+    private static final int LZ4 = 2;
+    private static final int MOST_LZ4_RATIO = 255;
+
+    /** Pure Java with checked bounds, which gives the same bytes on every machine. */
+    private static final LZ4Factory CODEC = LZ4Factory.safeInstance();
+
+    private BlockFormat() {}
+
+    /** Appends a block that will lie at this position of the run. */
+    static void writePlain(ByteWriter content, ByteWriter out, String run, long position) {
+        int start = out.size();
+        out.writeByte(PLAIN).write(content.array(), 0, content.size());
+        out.writeInt(checksum(run, position, out.array(), start, out.size() - start));
+    }
+
+    /** Appends nothing and returns false if less than a quarter is saved, which would not pay for slower reads. */
+    static boolean writeCompressed(ByteWriter content, ByteWriter out, String run, long position) {
+        byte[] compressed = CODEC.fastCompressor().compress(content.array(), 0, content.size());
+        if (compressed.length > content.size() - content.size() / 4) {
+            return false;
+        }
+        int start = out.size();
+        out.writeByte(LZ4).writeVarLong(content.size()).write(compressed);
+        out.writeInt(checksum(run, position, out.array(), start, out.size() - start));
+        return true;
+    }
+
+    /** Decodes an array that is exactly one block. */
+    static Block read(byte[] bytes, String run, long position) {
+        return read(bytes, 0, bytes.length, run, position);
+    }
+
+    static void verify(byte[] bytes, int offset, int length, String run, long position) {
+        int checked = length - Integer.BYTES;
+        if (checked < 1 || length > bytes.length - offset) {
+            throw new MalformedException("the block at " + position + " is cut short");
+        }
+        int expected = new ByteReader(bytes, offset + checked, Integer.BYTES).readInt();
+        if (checksum(run, position, bytes, offset, checked) != expected) {
+            throw new MalformedException("the block at " + position + " fails its checksum");
+        }
+    }
+
+    static Block read(byte[] bytes, int offset, int length, String run, long position) {
+        verify(bytes, offset, length, run, position);
+        ByteReader in = new ByteReader(bytes, offset, length - Integer.BYTES);
+        return switch (in.readByte()) {
+            case PLAIN -> new Block(bytes, in.position(), in.remaining());
+            case LZ4 -> decompress(in, position);
+            default -> throw new MalformedException("the block at " + position + " is of an unknown kind");
+        };
+    }
+
+    private static Block decompress(ByteReader in, long position) {
+        int length = in.readVarInt();
+        if (length > (long) in.remaining() * MOST_LZ4_RATIO) {
+            throw new MalformedException("the block at " + position + " cannot hold " + length + " bytes");
+        }
+        byte[] content = new byte[length];
+        try {
+            if (CODEC.safeDecompressor().decompress(in.array(), in.position(), in.remaining(), content, 0) != length) {
+                throw new MalformedException("the block at " + position + " holds less than it says");
+            }
+        } catch (LZ4Exception | IndexOutOfBoundsException e) {
+            throw new MalformedException("the block at " + position + " is not LZ4: " + e.getMessage());
+        }
+        return new Block(content, 0, length);
+    }
+
+    static int checksum(String run, long position, byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(run.getBytes(StandardCharsets.UTF_8));
+        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+}

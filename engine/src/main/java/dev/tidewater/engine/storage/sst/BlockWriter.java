@@ -1,0 +1,190 @@
+package dev.tidewater.engine.storage.sst;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.cell.RangeDeletions;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** Lays groups out in a local file as blocks, segments and a root. It holds one segment's index and the root. */
+final class BlockWriter {
+    private static final int WRITE_BYTES = 256 << 10;
+    private static final int GROUP_OVERHEAD_BYTES = 7;
+    private static final int BLOCKS_BETWEEN_FAILED_COMPRESSIONS = 32;
+
+    private final Disk disk;
+    private final String name;
+    private final int blockBytes;
+    private final long segmentBytes;
+
+    private final ByteWriter unwritten = new ByteWriter(4096);
+    private final ByteWriter block = new ByteWriter(4096);
+    private final BlockIndex.Builder blocks = new BlockIndex.Builder();
+    private final BloomFilter.Builder filter = new BloomFilter.Builder();
+    private final BlockIndex.Builder segments = new BlockIndex.Builder();
+    private final ByteWriter indexLengths = new ByteWriter(64);
+    private final NameBounds.Builder names = new NameBounds.Builder();
+    private final ByteWriter lastName = new ByteWriter(32);
+    private final CellReader cell = new CellReader();
+    private long writtenBytes;
+    private long segmentStart;
+    private long segmentContentBytes;
+    private int blocksUntilCompression;
+
+    private Key key = new Key(0, new byte[0]);
+    private long keyMark;
+    private boolean keyHasCells;
+    private long cellCount;
+    private long deletionCount;
+
+    /** The state of this key that this segment's filter got last; empty if it has not got the key. */
+    private final ByteWriter markedState = new ByteWriter(32);
+
+    BlockWriter(Disk disk, String name, int blockBytes) {
+        this.disk = disk;
+        this.name = name;
+        this.blockBytes = blockBytes;
+        // 1 MiB at the usual size. Tiny blocks get tiny segments, so that small tests cross their bounds.
+        this.segmentBytes = (long) blockBytes * Math.clamp(blockBytes / 16, 4, 256);
+    }
+
+    void startKey(Key next) {
+        key = next;
+        keyMark = BloomFilter.markOf(next);
+        keyHasCells = false;
+        markedState.truncate(0);
+    }
+
+    /** Adds the key's next cells, which are never split. */
+    void addGroup(byte[] cells, int offset, int length) throws IOException {
+        if (length == 0) {
+            return;
+        }
+        if (block.size() > 0 && block.size() + GROUP_OVERHEAD_BYTES + key.bytes().length + length > blockBytes) {
+            endBlock();
+            if (segmentContentBytes >= segmentBytes) {
+                endSegment();
+            }
+        }
+        if (block.size() == 0) {
+            cell.reset(cells, offset, length).next();
+            startBlock(keyHasCells ? cell.copyName() : CellNames.FIRST);
+        }
+        Groups.write(block, key.hash(), key.bytes(), cells, offset, length);
+        keyHasCells = true;
+        markStates(cell.reset(cells, offset, length));
+    }
+
+    /** Empty, with no file written, if no cell was added. */
+    Optional<SstFile> finish(Slice slice, ColumnFamily family) throws IOException {
+        if (block.size() == 0) {
+            return Optional.empty();
+        }
+        endBlock();
+        endSegment();
+        segments.drainTo(block.writeByte(Root.FORMAT));
+        names.writeTo(block.write(indexLengths.toArray()));
+        int rootSize = emit(false);
+        flush();
+        return Optional.of(new SstFile(name, writtenBytes, rootSize, slice, family, cellCount, deletionCount));
+    }
+
+    private void markStates(CellReader cells) {
+        if (markedState.size() == 0) {
+            filter.add(keyMark);
+        }
+        lastName.truncate(0);
+        boolean inDeletions = false;
+        while (cells.next()) {
+            cellCount++;
+            if (cells.isDeletion() || RangeDeletions.isOne(cells)) {
+                deletionCount++;
+            }
+            int length = markedState.size();
+            boolean sameState =
+                    length > 0 && cells.sharedLength() >= length && markedState.array()[length - 1] == 0;
+            if (!sameState || cells.isDeletion() != inDeletions) {
+                boundLastName(inDeletions);
+                inDeletions = cells.isDeletion();
+                names.add(cells.name(), cells.nameLength(), inDeletions);
+                markState(cells);
+                lastName.truncate(0);
+            } else {
+                lastName.truncate(lastName.size() == 0 ? 0 : cells.sharedLength());
+                lastName.write(cells.name(), lastName.size(), cells.nameLength() - lastName.size());
+            }
+        }
+        boundLastName(inDeletions);
+    }
+
+    private void markState(CellReader cell) {
+        int length = CellNames.stateLength(cell.name(), cell.nameLength());
+        if (!Arrays.equals(cell.name(), 0, length, markedState.array(), 0, markedState.size())) {
+            markedState.truncate(0);
+            markedState.write(cell.name(), 0, length);
+            filter.add(BloomFilter.markOf(keyMark, markedState.array(), length));
+        }
+    }
+
+    private void boundLastName(boolean isDeletion) {
+        if (lastName.size() > 0) {
+            names.add(lastName.array(), lastName.size(), isDeletion);
+        }
+    }
+
+    private void startBlock(byte[] firstName) {
+        if (segmentContentBytes == 0) {
+            segments.startPart(key, firstName);
+        }
+        blocks.startPart(key, firstName);
+    }
+
+    private void endBlock() throws IOException {
+        segmentContentBytes += block.size();
+        blocksUntilCompression = Math.max(blocksUntilCompression - 1, 0);
+        blocks.endPart(emit(blocksUntilCompression == 0));
+    }
+
+    private void endSegment() throws IOException {
+        blocks.drainTo(block);
+        filter.drainTo(block);
+        indexLengths.writeVarLong(emit(false));
+        segments.endPart(Math.toIntExact(position() - segmentStart));
+        segmentStart = position();
+        segmentContentBytes = 0;
+        markedState.truncate(0);
+    }
+
+    /** Moves the block's content to the file, and returns the length that it takes there. */
+    private int emit(boolean tryCompression) throws IOException {
+        long start = position();
+        if (!tryCompression) {
+            BlockFormat.writePlain(block, unwritten, name, start);
+        } else if (!BlockFormat.writeCompressed(block, unwritten, name, start)) {
+            BlockFormat.writePlain(block, unwritten, name, start);
+            blocksUntilCompression = BLOCKS_BETWEEN_FAILED_COMPRESSIONS;
+        }
+        block.truncate(0);
+        if (unwritten.size() >= WRITE_BYTES) {
+            flush();
+        }
+        return (int) (position() - start);
+    }
+
+    private void flush() throws IOException {
+        if (unwritten.size() > 0) {
+            disk.write(name, writtenBytes, unwritten.array(), unwritten.size());
+            writtenBytes += unwritten.size();
+            unwritten.truncate(0);
+        }
+    }
+
+    private long position() {
+        return writtenBytes + unwritten.size();
+    }
+}

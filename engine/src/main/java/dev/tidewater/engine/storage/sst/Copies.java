@@ -1,0 +1,117 @@
+package dev.tidewater.engine.storage.sst;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.storage.sst.SstFiles.Extent;
+import dev.tidewater.engine.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The two copies of each run: which slices of it the disk holds, and its twin in the store. Thread-safe. */
+final class Copies {
+    private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
+
+    private final Disk disk;
+    private final ObjectStore store;
+
+    /** The slices of one run neither overlap nor touch, and a list never changes once it is in the map. */
+    private final Map<String, List<Slice>> localSlices = new ConcurrentHashMap<>();
+
+    private final AtomicLong storeReads = new AtomicLong();
+    private final AtomicLong damagedReads = new AtomicLong();
+
+    Copies(Disk disk, ObjectStore store) {
+        this.disk = disk;
+        this.store = store;
+    }
+
+    void markLocal(String name, Slice slice) {
+        localSlices.merge(name, List.of(slice), (marked, _) -> union(marked, slice));
+    }
+
+    private static List<Slice> union(List<Slice> marked, Slice added) {
+        List<Slice> union = new ArrayList<>();
+        Slice joined = added;
+        for (Slice slice : marked) {
+            if (slice.until() < added.from() || added.until() < slice.from()) {
+                union.add(slice);
+            } else {
+                joined = joined.hull(slice);
+            }
+        }
+        union.add(joined);
+        return union;
+    }
+
+    boolean isLocal(SstView layer) {
+        for (Slice slice : localSlices.getOrDefault(layer.run().name(), List.of())) {
+            if (slice.covers(layer.slice())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void forget(String name) {
+        localSlices.remove(name);
+    }
+
+    /** Empty if the layer is not local, or was until this read found the copy damaged. */
+    <T> Optional<T> readLocal(SstView layer, Extent extent, Function<byte[], T> decoder) {
+        if (!isLocal(layer)) {
+            return Optional.empty();
+        }
+        String name = layer.run().name();
+        try {
+            return Optional.of(decoder.apply(disk.read(name, extent.position(), extent.length())));
+        } catch (IOException | MalformedException e) {
+            // A copy that was forgotten and deleted under this read is not damage.
+            if (localSlices.remove(name) != null) {
+                damagedReads.incrementAndGet();
+                LOG.warn("The local copy of run {} is damaged, so the store serves it: {}", name, e.toString());
+            }
+            return Optional.empty();
+        }
+    }
+
+    <T> T readStored(SstFile run, Extent extent, Function<byte[], T> decoder) throws IOException {
+        storeReads.incrementAndGet();
+        try {
+            return decoder.apply(store.read(run.name(), extent.position(), extent.length()));
+        } catch (IOException e) {
+            throw new IOException("run " + run.name() + " has no local copy, and the store did not give it: " + e, e);
+        } catch (MalformedException e) {
+            damagedReads.incrementAndGet();
+            throw noGoodCopy(run, e);
+        }
+    }
+
+    <T> T read(SstView layer, Extent extent, Function<byte[], T> decoder) throws IOException {
+        Optional<T> local = readLocal(layer, extent, decoder);
+        return local.isPresent() ? local.get() : readStored(layer.run(), extent, decoder);
+    }
+
+    static IOException noGoodCopy(SstFile run, MalformedException cause) {
+        return new IOException(
+                "run " + run.name() + " is damaged and no good copy is left (" + cause.getMessage()
+                        + "); restore that object in the snapshot store from a backup",
+                cause);
+    }
+
+    long storeReads() {
+        return storeReads.get();
+    }
+
+    long damagedReads() {
+        return damagedReads.get();
+    }
+}

@@ -1,0 +1,149 @@
+package dev.tidewater.engine.storage.sst;
+
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Answers one query from layers.
+ *
+ * @param stateMark the filters' mark for the state that is asked for; the key's own if the query spans states
+ * @param limit how far the answer may reach: layers that a filter ruled out say nothing about later states
+ * @param hasAllLayers whether a key that none of the layers holds has no state at all
+ */
+record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit, boolean hasAllLayers) {
+    /** Deletions do not count towards a page's size, so something else has to bound the work. */
+    private static final int MOST_DELETIONS = 1 << 20;
+
+    private static final int SHORT_PAGE_BYTES = 512;
+
+    static Lookup of(PageQuery query) {
+        byte[] from = query.from();
+        if (CellNames.compare(from, query.until()) >= 0) {
+            throw new IllegalArgumentException("a query must end after it starts");
+        }
+        Key key = Key.of(query.key());
+        long keyMark = BloomFilter.markOf(key);
+        int stateLength = CellNames.stateLength(from, from.length);
+        if (stateLength > 0 && from[stateLength - 1] == 0) {
+            byte[] endOfState = CellNames.endOfState(from);
+            if (CellNames.compare(query.until(), endOfState) <= 0) {
+                return new Lookup(
+                        query, key, keyMark, BloomFilter.markOf(keyMark, from, stateLength), endOfState, true);
+            }
+        }
+        return new Lookup(query, key, keyMark, keyMark, CellNames.LAST, true);
+    }
+
+    /** For layers that tell the whole truth only up to a name. */
+    Lookup notBeyond(byte[] name) {
+        return new Lookup(query, key, keyMark, stateMark, CellNames.earlier(limit, name), false);
+    }
+
+    Page readFrom(List<SstReader> newestFirst) throws IOException {
+        // A short page will likely be full before it gets to layers whose cells start later.
+        byte[] horizon = query.wantedBytes() <= SHORT_PAGE_BYTES ? CellNames.after(query.from()) : query.until();
+        return readFrom(newestFirst, horizon);
+    }
+
+    /** Passes over the layers that have no cell before a horizon, and reads again with them if the page does reach one. */
+    private Page readFrom(List<SstReader> newestFirst, byte[] horizon) throws IOException {
+        boolean oneCell = query.aheadBytes() == 0 && Arrays.equals(query.until(), CellNames.after(query.from()));
+        List<KeyScan> scans = new ArrayList<>(newestFirst.size());
+        CellMerge merge = new CellMerge();
+        byte[] reach = limit;
+        List<SstReader> passedOver = new ArrayList<>();
+        for (SstReader reader : newestFirst) {
+            if (!reader.layer().slice().contains(key.hash())) {
+                continue;
+            }
+            byte[] ceiling = reader.root().names().ceiling(query.from());
+            if (CellNames.compare(ceiling, horizon) >= 0) {
+                reach = CellNames.earlier(reach, ceiling);
+                passedOver.add(reader);
+                continue;
+            }
+            KeyScan scan = new KeyScan(reader, scans.size(), this);
+            if (scan.seek()) {
+                if (oneCell && scan.cell.compareTo(query.from()) == 0) {
+                    return pageOf(scan.cell);
+                }
+                merge.add(scan);
+            }
+            if (scan.mayHoldKey()) {
+                scans.add(scan);
+            }
+        }
+        if (hasAllLayers && scans.isEmpty() && noneHoldsKey(passedOver)) {
+            return Page.NOTHING;
+        }
+        Page page = pageOf(merge, scans, reach);
+        boolean cutShort = Arrays.equals(page.until(), reach) && CellNames.compare(reach, query.until()) < 0;
+        return cutShort ? readFrom(newestFirst, query.until()) : page;
+    }
+
+    /** Worth asking, since a key that is known to be new has no more misses. */
+    private boolean noneHoldsKey(List<SstReader> readers) throws IOException {
+        for (SstReader reader : readers) {
+            KeyScan scan = new KeyScan(reader, 0, this);
+            if (scan.seek() || scan.mayHoldKey()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Page pageOf(CellReader cell) {
+        CellWriter cells = new CellWriter();
+        if (!cell.isDeletion()) {
+            cells.add(cell);
+        }
+        return new Page(query.from(), query.until(), cells.toArray());
+    }
+
+    /** The page reaches up to the first cell that it leaves out, which often proves later names absent too. */
+    private Page pageOf(CellMerge merge, List<KeyScan> scans, byte[] reach) throws IOException {
+        CellWriter cells = new CellWriter();
+        int deletions = 0;
+        byte[] end = reach;
+        boolean beforeUntil = true;
+        CellReader cell = merge.next();
+        for (; cell != null; cell = merge.next()) {
+            if (beforeUntil && cell.compareTo(query.until()) >= 0) {
+                // Every scan is now in its last block, so its frontier is final.
+                beforeUntil = false;
+                end = earliestFrontier(scans, reach);
+            }
+            if (cell.compareTo(end) >= 0) {
+                break;
+            } else if (cell.isDeletion() && (beforeUntil || query.aheadBytes() > 0)) {
+                if (++deletions > MOST_DELETIONS && query.wantedBytes() < Integer.MAX_VALUE) {
+                    break;
+                }
+            } else if (query.wants(beforeUntil, cells.size())) {
+                cells.add(cell);
+                if (beforeUntil) {
+                    merge.addFollowing(cells, CellNames.earlier(query.until(), end), query.wantedBytes());
+                }
+            } else {
+                break;
+            }
+        }
+        byte[] until = cell == null ? reach : CellNames.earlier(reach, cell.copyName());
+        return new Page(query.from(), earliestFrontier(scans, until), cells.toArray());
+    }
+
+    private static byte[] earliestFrontier(List<KeyScan> scans, byte[] bound) {
+        byte[] earliest = bound;
+        for (KeyScan scan : scans) {
+            earliest = CellNames.earlier(earliest, scan.frontier());
+        }
+        return earliest;
+    }
+}

@@ -1,0 +1,280 @@
+package dev.tidewater.engine.storage.sst;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.sst.BlockIndex.Parts;
+import dev.tidewater.engine.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Writes runs to a worker's disk, and reads them from there or from the store. A local copy that fails a read is
+ * forgotten, and the store serves that read and all later ones.
+ *
+ * <p>Thread-safe. The instance methods that throw {@link IOException} block and belong in tasks; the rest do not block.
+ */
+public final class SstFiles {
+    /** A stretch of a file. */
+    public record Extent(long position, int length) {}
+
+    /** Is shown one group after another, and returns whether to go on. */
+    public interface GroupVisitor {
+        boolean visit(Groups group) throws IOException;
+    }
+
+    private interface Content {
+        void writeTo(SstWriter out) throws IOException;
+    }
+
+    /** A long answer is cut here, so that the loop can take most of its pages as they are. */
+    private static final int SCAN_PAGE_BYTES = 2048;
+
+    private final Disk disk;
+    private final int blockBytes;
+    private final Copies copies;
+    private final BlockCache cache;
+
+    /** The cache holds roots, indexes, and data blocks that came from the store. */
+    public SstFiles(Disk disk, ObjectStore store, int blockBytes, long cacheBytes) {
+        this.disk = disk;
+        this.blockBytes = blockBytes;
+        this.copies = new Copies(disk, store);
+        this.cache = new BlockCache(cacheBytes);
+    }
+
+    /**
+     * Writes the newest cell or deletion of each of a family's names as a local run.
+     *
+     * @param slice other keys are dropped
+     * @param sections groups in any order of keys, where a key may recur; later sections and groups are newer
+     * @return empty, with no file written, if no cell is left
+     */
+    public Optional<SstFile> fold(String name, ColumnFamily family, Slice slice, List<byte[]> sections)
+            throws IOException {
+        return write(name, family, slice, false, out -> new SstFlush(sections, family, slice).writeTo(out));
+    }
+
+    /**
+     * Streams layers of one family into one local run, whose slice is the narrowest that covers theirs.
+     *
+     * @param dropDeletions right only if no older layer holds any of these keys
+     * @param cancelled asked for each block; once it is true, the merge deletes its file and fails
+     * @return empty, with no file written, if no cell is left
+     */
+    public Optional<SstFile> merge(
+            String name, List<SstView> newestFirst, boolean dropDeletions, BooleanSupplier cancelled)
+            throws IOException {
+        ColumnFamily family = newestFirst.getFirst().run().family();
+        if (newestFirst.stream().anyMatch(layer -> layer.run().family() != family)) {
+            throw new IllegalArgumentException("runs of two families cannot be merged: " + newestFirst);
+        }
+        Slice slice =
+                newestFirst.stream().map(SstView::slice).reduce(Slice::hull).orElse(Slice.ALL);
+        return write(
+                name,
+                family,
+                slice,
+                dropDeletions,
+                out -> SstScan.merge(readersOf(newestFirst, false), out, cancelled));
+    }
+
+    /**
+     * Answers a query from the layers whose slice holds the key. A query for one name stops at the newest layer that has
+     * that cell or its deletion. The page always ends after the query's start.
+     */
+    public Page read(List<SstView> newestFirst, PageQuery query) throws IOException {
+        return readFrom(readersOf(newestFirst, false), query);
+    }
+
+    /**
+     * Answers a query for a range's cache: with a row of pages from its start, and perhaps other pages of the key. While some
+     * layers are only in the store, the saved working set is tried first.
+     *
+     * @param nearby whether to give no pages rather than read a block that is neither on the disk nor in the cache
+     */
+    public List<Page> load(List<SstView> newestFirst, PageQuery query, boolean nearby) throws IOException {
+        return loadFrom(readersOf(newestFirst, nearby), query);
+    }
+
+    /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
+    public final class LoadBatch {
+        private final IdentityHashMap<SstView, SstReader> readers = new IdentityHashMap<>();
+
+        /** As {@link SstFiles#load}, from what is nearby. */
+        public List<Page> load(List<SstView> newestFirst, PageQuery query) throws IOException {
+            List<SstReader> used = new ArrayList<>(newestFirst.size());
+            for (SstView layer : newestFirst) {
+                SstReader reader = readers.get(layer);
+                if (reader == null) {
+                    reader = readerOf(layer, true);
+                    readers.put(layer, reader);
+                }
+                used.add(reader);
+            }
+            return loadFrom(used, query);
+        }
+    }
+
+    public LoadBatch newBatch() {
+        return new LoadBatch();
+    }
+
+    private List<Page> loadFrom(List<SstReader> readers, PageQuery query) throws IOException {
+        try {
+            List<Page> pages = new ArrayList<>();
+            if (!areLocal(readers)) {
+                pages.addAll(savedPages(readers, query.key()));
+            }
+            Optional<Page> saved = pages.stream()
+                    .filter(page -> query.isAnsweredBy(page.from(), page.until()))
+                    .findFirst();
+            saved.ifPresent(pages::remove);
+            Page answer = saved.isPresent() ? saved.get() : readFrom(readers, query);
+            boolean isScan = saved.isEmpty() && !query.backward();
+            pages.addAll(0, isScan ? answer.cut(SCAN_PAGE_BYTES) : List.of(answer));
+            return pages;
+        } catch (SstReader.NotCached e) {
+            return List.of();
+        }
+    }
+
+    private boolean areLocal(List<SstReader> readers) {
+        for (SstReader reader : readers) {
+            if (!copies.isLocal(reader.layer())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The other layers have all that a working set has, so one that cannot be read holds nothing up. */
+    private static List<Page> savedPages(List<SstReader> readers, byte[] key) {
+        try {
+            return WorkingSetFile.read(readers, key);
+        } catch (IOException | MalformedException e) {
+            return List.of();
+        }
+    }
+
+    /** Takes the working sets out of the list. */
+    private static Page readFrom(List<SstReader> readers, PageQuery query) throws IOException {
+        readers.removeIf(reader -> reader.layer().run().family() == ColumnFamily.WORKING_SET);
+        try {
+            return LayeredRead.read(readers, query);
+        } catch (MalformedException e) {
+            List<String> names =
+                    readers.stream().map(it -> it.layer().run().name()).toList();
+            throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads nothing yet. */
+    public WorkingSetScan scanWorkingSet(List<SstView> newestFirst) {
+        return new WorkingSetScan(readersOf(WorkingSetScan.layersOf(newestFirst), false));
+    }
+
+    /** Goes through one layer in order. A big key has several groups. */
+    public void scan(SstView layer, GroupVisitor visitor) throws IOException {
+        try {
+            SstScan.visit(readersOf(List.of(layer), false).getFirst(), visitor);
+        } catch (MalformedException e) {
+            throw Copies.noGoodCopy(layer.run(), e);
+        }
+    }
+
+    public static Extent rootOf(SstFile run) {
+        return new Extent(run.size() - run.rootSize(), run.rootSize());
+    }
+
+    /**
+     * The pieces that a sparse local copy needs, besides the root, to serve a layer. They are cut at multiples of the
+     * chunk size, so each piece of a narrower slice lies within one piece of a wider.
+     *
+     * @throws IOException if these bytes are not the run's root
+     */
+    public static List<Extent> extentsOf(SstView layer, byte[] root, int chunkBytes) throws IOException {
+        BlockIndex segments;
+        try {
+            segments = Root.decode(layer.run(), root).segments();
+        } catch (MalformedException e) {
+            throw new IOException("a copy of the root of run " + layer.run().name() + " is bad: " + e.getMessage(), e);
+        }
+        Parts needed = segments.partsOf(layer.slice());
+        return cut(segments.position(needed.from()), segments.position(needed.until()), chunkBytes);
+    }
+
+    static List<Extent> cut(long start, long end, int chunkBytes) {
+        List<Extent> pieces = new ArrayList<>();
+        long position = start;
+        while (position < end) {
+            int length = (int) Math.min(chunkBytes - position % chunkBytes, end - position);
+            pieces.add(new Extent(position, length));
+            position += length;
+        }
+        return pieces;
+    }
+
+    /** Says that the disk holds the run's root and this layer's extents. */
+    public void markLocal(SstView layer) {
+        copies.markLocal(layer.run().name(), layer.slice());
+    }
+
+    /** Whether the slices that are marked for this run together cover the layer. */
+    public boolean isLocal(SstView layer) {
+        return copies.isLocal(layer);
+    }
+
+    /** Stops reading a run from the disk. It does not delete the file. */
+    public void forget(String name) {
+        copies.forget(name);
+    }
+
+    /** How many reads have gone to the store. */
+    long storeReads() {
+        return copies.storeReads();
+    }
+
+    /** How many reads have found a copy damaged, on the disk or in the store. */
+    long damagedReads() {
+        return copies.damagedReads();
+    }
+
+    private Optional<SstFile> write(
+            String name, ColumnFamily family, Slice slice, boolean dropDeletions, Content content) throws IOException {
+        try {
+            BlockWriter file = new BlockWriter(disk, name, blockBytes);
+            content.writeTo(new SstWriter(file, family, blockBytes, dropDeletions));
+            Optional<SstFile> run = file.finish(slice, family);
+            run.ifPresent(_ -> copies.markLocal(name, Slice.ALL));
+            return run;
+        } catch (IOException | MalformedException e) {
+            IOException failure = new IOException("run " + name + " was not written: " + e.getMessage(), e);
+            try {
+                disk.delete(name);
+            } catch (IOException notDeleted) {
+                failure.addSuppressed(notDeleted);
+            }
+            throw failure;
+        }
+    }
+
+    private List<SstReader> readersOf(List<SstView> layers, boolean nearby) {
+        List<SstReader> readers = new ArrayList<>(layers.size());
+        for (SstView layer : layers) {
+            readers.add(readerOf(layer, nearby));
+        }
+        return readers;
+    }
+
+    private SstReader readerOf(SstView layer, boolean nearby) {
+        return new SstReader(layer, copies, cache, nearby && !copies.isLocal(layer));
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tidewater.engine.storage.sst;
+
+import dev.tidewater.engine.storage.cell.HeapBytes;
+import dev.tidewater.engine.storage.sst.BlockCache.Place;
+import dev.tidewater.engine.storage.sst.BlockIndex.Parts;
+import dev.tidewater.engine.storage.sst.SstFiles.Extent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a layer's root, indexes and data blocks, from the cache or from whichever copy is good.
+ * It remembers the last of each, since neighbouring keys lie in the same blocks. It is for one thread at a time.
+ */
+final class SstReader {
+    /** Ends a lookup that would have to wait for the store. */
+    static final class NotCached extends RuntimeException {
+        NotCached() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** Adjacent data blocks; at least one. */
+    private record Batch(List<Block> blocks) {}
+
+    private final SstView layer;
+    private final Copies copies;
+    private final BlockCache cache;
+    private final boolean cachedOnly;
+    private @Nullable Root knownRoot;
+    private @Nullable Index lastIndex;
+    private int lastSegment;
+    private Extent lastExtent = new Extent(-1, 0);
+    private List<Block> lastBlocks = List.of();
+
+    /** @param cachedOnly whether to throw {@link NotCached} rather than read */
+    SstReader(SstView layer, Copies copies, BlockCache cache, boolean cachedOnly) {
+        this.layer = layer;
+        this.copies = copies;
+        this.cache = cache;
+        this.cachedOnly = cachedOnly;
+    }
+
+    SstView layer() {
+        return layer;
+    }
+
+    Root root() throws IOException {
+        if (knownRoot == null) {
+            knownRoot = findRoot();
+        }
+        return knownRoot;
+    }
+
+    Index index(Root root, int segment) throws IOException {
+        if (lastIndex == null || segment != lastSegment) {
+            lastIndex = findIndex(root, segment);
+            lastSegment = segment;
+        }
+        return lastIndex;
+    }
+
+    private Root findRoot() throws IOException {
+        SstFile run = layer.run();
+        Extent extent = SstFiles.rootOf(run);
+        Place<Root> place = placeOf(extent.position(), Root.class);
+        return cached(place, () -> {
+            Root root = copies.read(layer, extent, bytes -> Root.decode(run, bytes));
+            cache.put(place, root, root.memoryBytes());
+            return root;
+        });
+    }
+
+    private Index findIndex(Root root, int segment) throws IOException {
+        Place<Index> place = placeOf(root.indexOf(segment).position(), Index.class);
+        return cached(place, () -> {
+            Index index = uncachedIndex(root, segment);
+            cache.put(place, index, index.memoryBytes());
+            return index;
+        });
+    }
+
+    Index uncachedIndex(Root root, int segment) throws IOException {
+        Extent extent = root.indexOf(segment);
+        return copies.read(layer, extent, bytes -> {
+            Block block = BlockFormat.read(bytes, layer.run().name(), extent.position());
+            return Index.decode(block, root.segments().position(segment), extent.position());
+        });
+    }
+
+    /**
+     * One or more data blocks from the first of these on, in at most one I/O of about the wanted size. Only blocks from
+     * the store are cached: the operating system caches the disk.
+     */
+    List<Block> blocks(BlockIndex directory, Parts parts, int wantedBytes) throws IOException {
+        Parts batch = limit(directory, parts, wantedBytes);
+        Extent extent = extentOf(directory, batch);
+        if (extent.position() != lastExtent.position() || extent.length() != lastExtent.length()) {
+            lastBlocks = findBlocks(directory, batch, extent);
+            lastExtent = extent;
+        }
+        return lastBlocks;
+    }
+
+    private List<Block> findBlocks(BlockIndex directory, Parts batch, Extent extent) throws IOException {
+        Optional<List<Block>> local = copies.readLocal(layer, extent, bytes -> split(bytes, directory, batch));
+        if (local.isPresent()) {
+            return local.get();
+        }
+        return cached(placeOf(extent.position(), Batch.class), () -> fetch(directory, batch))
+                .blocks();
+    }
+
+    List<Block> uncachedBlocks(BlockIndex directory, Parts parts, int wantedBytes) throws IOException {
+        Parts batch = limit(directory, parts, wantedBytes);
+        return copies.read(layer, extentOf(directory, batch), bytes -> split(bytes, directory, batch));
+    }
+
+    private <T> T cached(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
+        return cachedOnly ? cache.peek(place).orElseThrow(NotCached::new) : cache.get(place, loader);
+    }
+
+    private Batch fetch(BlockIndex directory, Parts batch) throws IOException {
+        List<Block> blocks =
+                copies.readStored(layer.run(), extentOf(directory, batch), bytes -> split(bytes, directory, batch));
+        for (int i = 0; i < blocks.size(); i++) {
+            Block block = blocks.get(i).detached();
+            cache.put(
+                    placeOf(directory.position(batch.from() + i), Batch.class),
+                    new Batch(List.of(block)),
+                    HeapBytes.ofArray(block.length()));
+        }
+        return new Batch(blocks);
+    }
+
+    private List<Block> split(byte[] bytes, BlockIndex directory, Parts batch) {
+        List<Block> blocks = new ArrayList<>(batch.until() - batch.from());
+        int offset = 0;
+        for (int part = batch.from(); part < batch.until(); part++) {
+            long position = directory.position(part);
+            int length = (int) (directory.position(part + 1) - position);
+            blocks.add(BlockFormat.read(bytes, offset, length, layer.run().name(), position));
+            offset += length;
+        }
+        return blocks;
+    }
+
+    /** What is wanted may start anywhere in the first block, so half of that block is taken to be of use. */
+    private static Parts limit(BlockIndex directory, Parts parts, int wantedBytes) {
+        int until = parts.from() + 1;
+        long end = (directory.position(parts.from()) + directory.position(until)) / 2 + wantedBytes;
+        while (until < parts.until() && directory.position(until) < end) {
+            until++;
+        }
+        return new Parts(parts.from(), until);
+    }
+
+    private static Extent extentOf(BlockIndex directory, Parts parts) {
+        long start = directory.position(parts.from());
+        return new Extent(start, (int) (directory.position(parts.until()) - start));
+    }
+
+    private <T> Place<T> placeOf(long position, Class<T> type) {
+        return new Place<>(layer.run().name(), position, type);
+    }
+}

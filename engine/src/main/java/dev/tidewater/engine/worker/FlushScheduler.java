@@ -1,0 +1,134 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeProcessor;
+import dev.tidewater.engine.worker.task.RangeTask;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Staggers a term's snapshots, and holds processing back when they cannot keep up with it. */
+final class FlushScheduler {
+    private static final int MOST_AT_ONCE = 2;
+    private static final int MOST_SPILLS_AT_ONCE = 4;
+
+    /** Flushing no more than this costs only round trips, so ranges that wait for their flushes need not take turns. */
+    private static final int TINY_BYTES = 4096;
+
+    private final TermContext facilities;
+    private final Collection<RangeTask> ranges;
+    private long recentBytes;
+    private long journalBytesAtLastStart;
+
+    FlushScheduler(TermContext facilities, Collection<RangeTask> ranges) {
+        this.facilities = facilities;
+        this.ranges = ranges;
+    }
+
+    void startDue(long countedCommit) {
+        List<RangeState> open = ranges.stream()
+                .flatMap(range -> range.whileOpen().stream())
+                .map(RangeProcessor::state)
+                .sorted(Comparator.comparingLong(state -> state.upkeep().oldestChangeNanos()))
+                .toList();
+        recentBytes =
+                open.stream().mapToLong(state -> state.lineage().recentBytes()).sum();
+        int mostLayers = open.stream()
+                .flatMap(state -> Stream.of(ColumnFamily.values()).map(state.lineage()::layers))
+                .mapToInt(List::size)
+                .max()
+                .orElse(0);
+        boolean urgent = pressure() > 1.5 || facilities.memory().isCrowdedByWrites();
+        facilities.shelf().uploadPace().tick(mostLayers, urgent);
+        int running = open.stream()
+                .mapToInt(state -> state.upkeep().runningSnapshots())
+                .sum();
+        int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? Integer.MAX_VALUE : MOST_AT_ONCE;
+        for (RangeState state : open) {
+            boolean early = urgent || (running == 0 && turnIsDue(open));
+            if (running < mostAtOnce && state.upkeep().snapshotIfDue(countedCommit, early, urgent)) {
+                running++;
+                journalBytesAtLastStart = facilities.tally().journalBytes;
+            }
+        }
+        if (facilities.memory().pressure() > 2) {
+            spill(open, countedCommit);
+        }
+        // What waits behind a running snapshot would otherwise wait for two, and half the memory would do nothing.
+        for (RangeState state : open) {
+            if (running < mostAtOnce && pressure() > 2 && state.upkeep().overlapSnapshot(countedCommit)) {
+                running++;
+            }
+        }
+    }
+
+    /** A full cache need not wait for the store, as long as the journal's own limit has not been reached. */
+    private static void spill(List<RangeState> open, long countedCommit) {
+        int running =
+                open.stream().mapToInt(state -> state.upkeep().runningSpills()).sum();
+        for (RangeState state : open) {
+            if (running < MOST_SPILLS_AT_ONCE) {
+                running -= state.upkeep().runningSpills();
+                state.upkeep().spill(countedCommit);
+                running += state.upkeep().runningSpills();
+            }
+        }
+    }
+
+    /**
+     * While processing waits for snapshots, each must follow the last at once. A few for each tick would limit a worker's
+     * throughput, and the more so the more ranges it has.
+     */
+    void startIfPressed(long countedCommit) {
+        if (facilities.memory().pressure() > 2) {
+            // Pages that a snapshot has just freed would otherwise hold ranges back until something woke them again.
+            facilities.memory().sweep();
+        }
+        if (pressure() > 2) {
+            startDue(countedCommit);
+        }
+    }
+
+    /** Whether processing waits for writes that no snapshot can take until they are committed. */
+    boolean waitsForCommit() {
+        return pressure() > 2
+                && ranges.stream()
+                        .flatMap(range -> range.whileOpen().stream())
+                        .anyMatch(RangeProcessor::hasUnsealedWrites);
+    }
+
+    /** Ranges that began together would fall due together for ever, so each goes as its share of the journal fills. */
+    private boolean turnIsDue(List<RangeState> open) {
+        long changing =
+                open.stream().filter(state -> state.lineage().recentBytes() > 0).count();
+        return (facilities.tally().journalBytes - journalBytesAtLastStart) * changing
+                >= facilities.settings().snapshotJournalBytes();
+    }
+
+    /** A range is held back only if a snapshot or a merge of its own would free it. */
+    boolean hasRoomFor(RangeTask range) {
+        return range.whileOpen()
+                .map(RangeProcessor::state)
+                .filter(state -> state.upkeep().isFarBehind()
+                        || state.mustSaveInheritanceFirst()
+                        || (pressure() > 2 && state.lineage().recentBytes() > 0))
+                .isEmpty();
+    }
+
+    Optional<Wait> waitOf(RangeTask range) {
+        return hasRoomFor(range)
+                ? Optional.empty()
+                : Optional.of(facilities.memory().pressure() > 2 ? Wait.MEMORY : Wait.STORE);
+    }
+
+    private double pressure() {
+        return Math.max(
+                facilities.memory().pressure(),
+                (double) recentBytes / facilities.settings().snapshotJournalBytes());
+    }
+}

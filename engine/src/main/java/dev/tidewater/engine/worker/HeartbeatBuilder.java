@@ -1,0 +1,132 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.TermFigures;
+import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.metrics.Sampler;
+import dev.tidewater.engine.worker.metrics.TroubleLog;
+import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.task.TaskContext;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What a term says of itself, to the controller and in its own metrics. */
+final class HeartbeatBuilder {
+    private final TaskContext workshop;
+    private final TermContext facilities;
+    private final Collection<RangeTask> ranges;
+    private final FlushScheduler snapshots;
+    private final SavepointHandler cuts;
+    private final StoreGuard guard;
+    private final Scrubber scrubber;
+    private final Supplier<Readiness> stance;
+    private final Supplier<Optional<String>> diskFault;
+    private final UnreachedInputs unreachedInputs;
+    private final FallbackOffers fallbacks;
+    private final TroubleLog troubleLog = new TroubleLog();
+
+    HeartbeatBuilder(
+            TaskContext workshop,
+            Collection<RangeTask> ranges,
+            FlushScheduler snapshots,
+            SavepointHandler cuts,
+            StoreGuard guard,
+            Scrubber scrubber,
+            Supplier<Readiness> stance,
+            Supplier<Optional<String>> diskFault,
+            UnreachedInputs unreachedInputs) {
+        this.workshop = workshop;
+        this.facilities = workshop.facilities();
+        this.ranges = ranges;
+        this.snapshots = snapshots;
+        this.cuts = cuts;
+        this.guard = guard;
+        this.scrubber = scrubber;
+        this.stance = stance;
+        this.diskFault = diskFault;
+        this.unreachedInputs = unreachedInputs;
+        this.fallbacks = new FallbackOffers(workshop, ranges);
+    }
+
+    Report forHeartbeat() {
+        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()), fallbacks.take());
+        report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
+        report.ranges().stream()
+                .filter(RangeStatus::mayFailToRead)
+                .forEach(status -> unreachedInputs.onReadFailed(
+                        workshop.inputs().layout().locate(status.range().partition())));
+        return report;
+    }
+
+    TermFigures figures() {
+        Sampler sampler = workshop.pulse().sampler();
+        return new TermFigures(
+                facilities.admission().term(),
+                report(Optional.empty(), List.of()),
+                behindMillis(),
+                sampler.latency(),
+                sampler.commitLatency());
+    }
+
+    private long behindMillis() {
+        long now = facilities.ports().loop().wallMillis();
+        return ranges.stream().mapToLong(range -> range.behindMillis(now)).max().orElse(0);
+    }
+
+    private Report report(Optional<Vitals> vitals, List<Checkpoint> stored) {
+        Committer committer = workshop.committer();
+        List<Checkpoint> released = ranges.stream()
+                .flatMap(range -> range.unloggedClosing().stream())
+                .toList();
+        return new Report(
+                stance.get(),
+                committer.restatement(),
+                committer.recoveryPoint(),
+                released,
+                ranges.stream()
+                        .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
+                        .toList(),
+                Duration.ofNanos(committer.stalledNanos()).toMillis(),
+                facilities.tally().toCounters(facilities.memory().usedBytes()),
+                Stream.concat(committer.problems().stream(), workshop.services().problem().stream())
+                        .toList(),
+                vitals,
+                workshop.skips().skippedTimers(),
+                guard.check(),
+                Optional.of(scrubber.status()),
+                committer.isThrottled(),
+                committer.timeoutMillis(),
+                committer.doubts(),
+                committer.stuckOutputs(),
+                committer.isAnyOutputRefused(),
+                diskFault
+                        .get()
+                        .or(() -> Optional.of("it cannot reach the store").filter(_ -> guard.isUnreachable())),
+                committer.lostOutputs(),
+                stored,
+                committer.unjournaledReceipts(),
+                unreachedInputs.partitions(),
+                committer.repeats(),
+                released.isEmpty() && stored.isEmpty() ? List.of() : committer.lateCopies(),
+                ranges.stream().flatMap(RangeTask::unreadTimes).toList());
+    }
+
+    /** What keeps a range from its turn in the term's step says more than what it would do next. */
+    private RangeStatus withWait(RangeTask range, RangeStatus status) {
+        return status.waitingFor(status.waitsFor()
+                .map(own -> workshop.committer()
+                        .waitsFor()
+                        .or(() -> snapshots.waitOf(range))
+                        .orElse(cuts.waitOf(range).orElse(own))));
+    }
+}

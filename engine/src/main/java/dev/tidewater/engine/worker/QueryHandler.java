@@ -1,0 +1,339 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StoredExpiry;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.ReadersBytes;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.CellRange;
+import dev.tidewater.engine.worker.cache.PinnedPages;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.task.RangeProcessor;
+import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.task.TaskContext;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Answers reads by key. A read sees the current state, and its answer is held until a commit sealed after that counts.
+ * By then what it saw is committed, and the term cannot have been fenced before the read came.
+ *
+ * <p>Readers choose how much is asked, so all that reads hold has a limit: their number, their loads, the pages that they
+ * pin, and the answers that wait.
+ */
+final class QueryHandler {
+    private static final int MOST_WAITING = 10_000;
+    private static final long MOST_WAITING_BYTES = 32 << 20;
+    private static final long LEAST_PINNED_LIMIT = 64 << 20;
+
+    /** Nobody knows the size of a value before it is loaded, and it may be megabytes. */
+    private static final int MOST_LOADS = 8;
+
+    /** A load that takes longer gives up its place, so that one range's trouble does not stop the reads of the others. */
+    private static final Duration LOAD_TURN = Duration.ofMillis(250);
+
+    /** By then the reader has given up. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** A view that has lately been too large gets this long to show that it no longer is. */
+    private static final Duration SECOND_CHANCE = Duration.ofMillis(500);
+
+    /** A read that has not been evaluated to its end. It starts again after each miss, since its key may have changed. */
+    private static final class Reading {
+        final Request.Read request;
+        final Consumer<Response> reply;
+        final PinnedPages pins = new PinnedPages();
+
+        /** Its share of {@link QueryHandler#pinnedBytes}. */
+        long pinnedBytes;
+
+        boolean hasMissed;
+        boolean hasEnded;
+
+        /** Whether its reader has had a reply, and it goes on only to find out if the view is too large. */
+        boolean isAlone;
+
+        Reading(Request.Read request, Consumer<Response> reply) {
+            this.request = request;
+            this.reply = reply;
+        }
+    }
+
+    private final TaskContext workshop;
+    private final Loop loop;
+    private final Collection<RangeTask> ranges;
+    private final long mostPinnedBytes;
+    private final LargeViews largeViews;
+    private final Set<Reading> awaitingTurn = new LinkedHashSet<>();
+    private final Set<Object> loads = new HashSet<>();
+    private int waiting;
+    private long waitingBytes;
+    private long pinnedBytes;
+
+    QueryHandler(TaskContext workshop, Collection<RangeTask> ranges) {
+        this.workshop = workshop;
+        this.loop = workshop.facilities().ports().loop();
+        this.ranges = ranges;
+        this.largeViews = new LargeViews(loop);
+        this.mostPinnedBytes =
+                Math.max(LEAST_PINNED_LIMIT, workshop.facilities().settings().cacheBytes() / 4);
+    }
+
+    void serve(Request.Read read, Consumer<Response> reply) {
+        attempt(new Reading(read, reply));
+    }
+
+    /** Ownership is looked up afresh each time, since the range may have been released meanwhile. */
+    private void attempt(Reading reading) {
+        if (reading.hasEnded) {
+            return;
+        }
+        Request.Read read = reading.request;
+        int partition = workshop.stages()
+                .named(read.stage())
+                .map(call -> call.partitionOf(read.key()))
+                .orElse(-1);
+        int hash = Keys.hash(read.key());
+        Optional<RangeProcessor> owner = ranges.stream()
+                .filter(range -> range.range().contains(partition, hash))
+                .flatMap(range -> range.whileOpen().stream())
+                .findFirst();
+        if (owner.isEmpty()) {
+            decline(reading, "the key's range is changing hands");
+        } else if (waiting >= MOST_WAITING
+                || waitingBytes >= MOST_WAITING_BYTES
+                || owner.get().state().cache().loadsInFlight() >= MOST_WAITING) {
+            decline(reading, "too many reads are waiting");
+        } else {
+            // It pins again what it still needs, before anything can be evicted.
+            unpin(reading);
+            reading.pins.removeLimit();
+            evaluate(owner.get(), workshop.stages().of(partition), reading);
+        }
+    }
+
+    private void evaluate(RangeProcessor owner, JobCall<?, ?> call, Reading reading) {
+        Request.Read read = reading.request;
+        RangeCache cache = owner.state().cache();
+        CachedKey key = cache.key(read.key());
+        if (read.cells().isPresent()) {
+            long nowMillis = workshop.stages().clock().nowMillis();
+            long watermark = owner.committedWatermarkOf(key.hash());
+            Selection cells = read.cells().get();
+            if (isUnreadable(call.stage(), cells)) {
+                decline(reading, "this node's code is too old to decode that state; ask a newer one");
+                return;
+            }
+            Optional<String> objection = call.objectionToUsing(cells.state());
+            if (objection.isPresent()) {
+                decline(reading, objection.get());
+                return;
+            }
+            CellRange.read(
+                            key,
+                            cells.from(),
+                            cells.until(),
+                            cells.limit(),
+                            livingIn(call.stage(), cells, nowMillis, watermark),
+                            reading.pins,
+                            found -> answer(owner, key, Optional.of(found), reading))
+                    .ifPresent(query -> onMiss(reading, cache, key, query));
+            return;
+        }
+        int partition = call.partitionOf(read.key());
+        Optional<String> objection = workshop.skips().isEmpty()
+                ? Optional.empty()
+                : workshop.skips().objectionToView(workshop.stages().siteOfView(partition, read.key()));
+        if (objection.isPresent()) {
+            decline(reading, objection.get());
+            return;
+        }
+        if (call.stage().view() == null
+                || key.plainlyHasState()
+                || ReadersBytes.areSafeFor(call.stage().keyCodec())) {
+            view(owner, call, key, reading);
+            return;
+        }
+        // The job's own codec is given only keys that it has had from the input before.
+        Consumer<byte[]> onFirstCell = found -> {
+            if (found.length == 0) {
+                answer(owner, key, Optional.empty(), reading);
+            } else {
+                view(owner, call, key, reading);
+            }
+        };
+        CellRange.read(key, CellNames.FIRST, CellNames.LAST, 0, (_, _, _) -> true, reading.pins, onFirstCell)
+                .ifPresent(query -> onMiss(reading, cache, key, query));
+    }
+
+    private void view(RangeProcessor owner, JobCall<?, ?> call, CachedKey key, Reading reading) {
+        RangeCache cache = owner.state().cache();
+        long nowMillis = workshop.stages().clock().nowMillis();
+        long watermark = owner.committedWatermarkOf(key.hash());
+        call.serve(owner.undeclared());
+        workshop.running().enterView(call.partitionOf(key.bytes()), key.bytes());
+        switch (workshop.running()
+                .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
+            case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
+            case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
+            case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _, Outcome.Peeked _ -> {}
+        }
+    }
+
+    private static CellRange.Filter livingIn(Stage<?, ?> stage, Selection cells, long nowMillis, long watermark) {
+        for (StoredExpiry expiry : StoredExpiry.of(stage).values()) {
+            if (expiry.isStoredAs(cells.state())) {
+                long millis = expiry.domain() == Timer.Domain.EVENT_TIME ? watermark : nowMillis;
+                return (bytes, start, length) ->
+                        StoredExpiry.unstamp(bytes, start, length).endMillis() > millis;
+            }
+        }
+        return (_, _, _) -> true;
+    }
+
+    private static boolean isUnreadable(Stage<?, ?> stage, Selection cells) {
+        return stage.states().stream()
+                .filter(spec -> spec.name().equals(cells.state()))
+                .anyMatch(spec ->
+                        !cells.reader().canRead(JobSchema.formatsOf(spec).written()));
+    }
+
+    private void onMiss(Reading reading, RangeCache cache, CachedKey key, PageQuery query) {
+        reading.pinnedBytes = reading.pins.bytes();
+        pinnedBytes += reading.pinnedBytes;
+        if (!reading.hasMissed) {
+            reading.hasMissed = true;
+            waiting++;
+            loop.schedule(
+                    largeViews.recentRefusal(reading.request).isPresent() ? SECOND_CHANCE : PATIENCE,
+                    () -> onTimeUp(reading));
+        }
+        if (reading.pinnedBytes > mostPinnedBytes) {
+            refuse(
+                    reading,
+                    "the view reads more than " + (mostPinnedBytes >> 20)
+                            + " MiB of this key's state; read that by name, a page at a time");
+        } else if (pinnedBytes > mostPinnedBytes) {
+            decline(reading, largeViews.recentRefusal(reading.request).orElse("too many reads are waiting"));
+        } else if (loads.size() >= MOST_LOADS) {
+            awaitingTurn.add(reading);
+        } else {
+            Object load = new Object();
+            loads.add(load);
+            loop.schedule(LOAD_TURN, () -> endTurn(load));
+            cache.load(key, query, () -> {
+                // A read that has begun goes on before any other begins, so that few hold pages at a time.
+                loads.remove(load);
+                attempt(reading);
+                endTurn(load);
+                // Only a step evicts.
+                workshop.wake().run();
+            });
+        }
+    }
+
+    private void endTurn(Object load) {
+        loads.remove(load);
+        while (loads.size() < MOST_LOADS && !awaitingTurn.isEmpty()) {
+            Reading next = awaitingTurn.iterator().next();
+            awaitingTurn.remove(next);
+            attempt(next);
+        }
+    }
+
+    private void answer(RangeProcessor owner, CachedKey key, Optional<byte[]> view, Reading reading) {
+        boolean allowStale = reading.request.allowStale();
+        boolean atOnce = allowStale && key.lastCommit() <= workshop.committer().counted();
+        ReadAnswer answer = owner.answer(view, key.hash(), atOnce);
+        int bytes = answer.bytes();
+        if (bytes > ReadAnswer.MOST_BYTES) {
+            refuse(
+                    reading,
+                    "the view of this key has " + bytes + " bytes, and the limit is " + ReadAnswer.MOST_BYTES
+                            + "; read its state by name, a page at a time");
+            return;
+        }
+        largeViews.onAnswered(reading.request);
+        end(reading);
+        if (reading.isAlone) {
+            return;
+        }
+        Consumer<Response> reply = reading.reply;
+        if (atOnce) {
+            reply.accept(new Response.Value(answer));
+            if (bytes > ReadAnswer.SMALL_BYTES) {
+                // The network holds it now.
+                waitingBytes += bytes;
+                loop.schedule(workshop.facilities().settings().commitInterval(), () -> waitingBytes -= bytes);
+            }
+            return;
+        }
+        waiting++;
+        waitingBytes += bytes;
+        workshop.committer().afterNextCommit(() -> {
+            waiting--;
+            waitingBytes -= bytes;
+            reply.accept(new Response.Value(answer));
+        });
+        workshop.wake().run();
+    }
+
+    private void onTimeUp(Reading reading) {
+        String why = largeViews.recentRefusal(reading.request).orElse("the key's state was not loaded in time");
+        if (reading.hasEnded || !largeViews.admit(reading.request)) {
+            decline(reading, why);
+            return;
+        }
+        reading.isAlone = true;
+        loop.schedule(LargeViews.LIFETIME, () -> decline(reading, why));
+        reading.reply.accept(new Response.Declined(why));
+    }
+
+    private void refuse(Reading reading, String why) {
+        largeViews.onRefused(reading.request, ReadAnswer.TOO_LARGE + why);
+        decline(reading, ReadAnswer.TOO_LARGE + why);
+    }
+
+    private void decline(Reading reading, String why) {
+        if (!reading.hasEnded) {
+            end(reading);
+            if (!reading.isAlone) {
+                reading.reply.accept(new Response.Declined(why));
+            }
+        }
+    }
+
+    private void end(Reading reading) {
+        reading.hasEnded = true;
+        if (reading.isAlone) {
+            largeViews.onStopped(reading.request);
+        }
+        unpin(reading);
+        if (reading.hasMissed) {
+            waiting--;
+            awaitingTurn.remove(reading);
+        }
+    }
+
+    private void unpin(Reading reading) {
+        reading.pins.release();
+        pinnedBytes -= reading.pinnedBytes;
+        reading.pinnedBytes = 0;
+    }
+}

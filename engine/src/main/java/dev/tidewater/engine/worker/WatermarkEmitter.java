@@ -1,0 +1,162 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.RangeWatermark;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.task.RangeProcessor;
+import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.task.TaskContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
+ * output like any other, so it is published exactly once, behind all that its range has emitted.
+ *
+ * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
+ * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
+ *
+ * <p>A round grows with the square of the partitions. One that is large goes to a few partitions at a time, at a bounded rate.
+ */
+final class WatermarkEmitter {
+    private static final int COMMITS_PER_ROUND = 4;
+
+    /** Rounds are further apart for wide topics, so that marks cost a worker at most a thousand batches a second in each. */
+    private static final long NANOS_PER_PARTITION = 1_000_000;
+
+    private static final int MOST_BYTES_AT_ONCE = 256 << 10;
+
+    /** What a part of a large round costs in time until the next, which makes 800 KB a second for each topic. */
+    private static final long NANOS_PER_BYTE = 1_250;
+
+    private final TaskContext workshop;
+    private final Collection<RangeTask> ranges;
+    private final SavepointHandler cuts;
+    private final List<Feed> feeds = new ArrayList<>();
+    private final long repeatNanos;
+
+    /** One internal topic, with what it was last told. */
+    private static final class Feed {
+        /** The partitions of the stages that write to it. */
+        final BitSet senders = new BitSet();
+
+        final JobTopology.Input input;
+
+        /** Whether its stage or a later one has timers. */
+        final boolean isAwaited;
+
+        List<RangeWatermark> sent = List.of();
+        long sentNanos;
+        long sentInCommit;
+
+        /** Where the round goes on, or 0 if it is over. */
+        int nextPartition;
+
+        long nextPartNanos;
+
+        Feed(IntStream senders, JobTopology.Input input, boolean isAwaited, long nowNanos) {
+            senders.forEach(this.senders::set);
+            this.input = input;
+            this.isAwaited = isAwaited;
+            this.sentNanos = nowNanos;
+            this.nextPartNanos = nowNanos;
+        }
+    }
+
+    WatermarkEmitter(
+            TaskContext workshop, Job job, JobTopology layout, Collection<RangeTask> ranges, SavepointHandler cuts) {
+        this.cuts = cuts;
+        this.workshop = workshop;
+        this.ranges = ranges;
+        this.repeatNanos = workshop.facilities().settings().failureTimeout().toNanos() / 2;
+        for (int i = 0; i < job.stages().size(); i++) {
+            Stage<?, ?> stage = job.stages().get(i);
+            if (stage.isInternal() && job.hasEventTime(stage)) {
+                boolean isAwaited = layout.inputs().stream().skip(i).anyMatch(JobTopology.Input::timers);
+                feeds.add(new Feed(
+                        workshop.stages().sendersTo(stage), layout.inputs().get(i), isAwaited, nanos()));
+            }
+        }
+    }
+
+    void sendIfDue() {
+        for (Feed feed : feeds) {
+            sendAfter(roundNanos(feed), feed);
+        }
+    }
+
+    /** For a commit that is about to be sealed. A mark in a batch that is sent anyway costs the brokers next to nothing. */
+    void addToCommit() {
+        for (Feed feed : feeds) {
+            if (feed.isAwaited) {
+                sendAfter(NANOS_PER_PARTITION * workshop.draft().countUnwrittenPartitions(feed.input.topic()), feed);
+            }
+        }
+    }
+
+    private void sendAfter(long pauseNanos, Feed feed) {
+        long sinceNanos = nanos() - feed.sentNanos;
+        // When commits are slow, a round every tenth of a second would take up much of each.
+        boolean isInDraft = feed.sentInCommit == workshop.draft().number();
+        boolean isMidway = feed.nextPartition > 0;
+        boolean isDue = (isMidway || sinceNanos >= pauseNanos) && nanos() - feed.nextPartNanos >= 0;
+        if (isDue && !isInDraft && workshop.committer().hasRoom()) {
+            List<RangeWatermark> marks = marksFor(feed);
+            // A reader that has just moved knows nothing, so even marks that have not changed are repeated.
+            if (!marks.isEmpty() && (isMidway || sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
+                send(feed, marks);
+            }
+        }
+    }
+
+    private List<RangeWatermark> marksFor(Feed feed) {
+        // A savepoint must not find a later stage's time ahead of this one's cut.
+        List<RangeWatermark> marks = new ArrayList<>();
+        // Asked at every step while nothing changes, so without a stream.
+        for (RangeTask range : ranges) {
+            if (feed.senders.get(range.range().partition()) && !cuts.isPaused(range)) {
+                long through =
+                        range.whileOpen().map(RangeProcessor::firedThrough).orElse(WatermarkRule.NONE);
+                if (through != WatermarkRule.NONE) {
+                    marks.add(new RangeWatermark(range.range(), through));
+                }
+            }
+        }
+        return marks;
+    }
+
+    private void send(Feed feed, List<RangeWatermark> marks) {
+        byte[] record = Envelope.ofMarks(marks);
+        int partitions = feed.input.partitions();
+        int from = feed.nextPartition;
+        int until = Math.min(partitions, from + Math.max(1, MOST_BYTES_AT_ONCE / record.length));
+        workshop.draft().addToPartitions(feed.input.topic(), from, until, record);
+        workshop.committer().commitSoon();
+        feed.sentInCommit = workshop.draft().number();
+        feed.nextPartition = until % partitions;
+        if (until - from < partitions) {
+            feed.nextPartNanos = nanos() + NANOS_PER_BYTE * (until - from) * record.length;
+        }
+        if (from == 0) {
+            feed.sent = marks;
+            feed.sentNanos = nanos();
+        }
+    }
+
+    private long roundNanos(Feed feed) {
+        return Math.max(
+                COMMITS_PER_ROUND
+                        * workshop.facilities().settings().commitInterval().toNanos(),
+                NANOS_PER_PARTITION * feed.input.partitions());
+    }
+
+    private long nanos() {
+        return workshop.facilities().ports().loop().nanos();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tidewater.engine.worker.cache;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** One worker's budget for cells, shared by its ranges and enforced by a clock that sweeps each in turn. */
+public final class CacheBudget {
+    /** Keeps one sweep near a millisecond. */
+    private static final int STEPS_PER_SWEEP = 16384;
+
+    private static final int STEPS_PER_VISIT = 128;
+
+    /** When the hand goes round and round and frees less than this, the rest is held by calls and writes, and needs time. */
+    private static final int MIN_BYTES_PER_STEP = 4;
+
+    private static final int SWEEPS_PER_REST = 7;
+
+    /**
+     * What waiting calls hold must die young. With much more, a worker that falls behind spends its time in the collector, and
+     * so falls further behind.
+     */
+    private static final long MAX_RUN_AHEAD_BYTES = 16 << 20;
+
+    private final long budgetBytes;
+    private final Deque<RangeCache> caches = new ArrayDeque<>();
+    private long usedBytes;
+    private long roundsOverBudget;
+    private int sweepsToSkip;
+
+    private final RunAheadBudget runAhead;
+    private final ParkedCopies parkedCopies;
+
+    final PageEditor editor = new PageEditor();
+    final PageExport export = new PageExport();
+
+    public CacheBudget(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+        this.runAhead = new RunAheadBudget(Math.min(budgetBytes / 2, MAX_RUN_AHEAD_BYTES));
+        this.parkedCopies = new ParkedCopies(budgetBytes / 4);
+    }
+
+    public ParkedCopies parkedCopies() {
+        return parkedCopies;
+    }
+
+    public RunAheadBudget runAhead() {
+        return runAhead;
+    }
+
+    public long usedBytes() {
+        return usedBytes;
+    }
+
+    /** How full it is, where 1 is the budget. Only writes that await a snapshot keep it above that for long. */
+    public double pressure() {
+        return (double) usedBytes / budgetBytes;
+    }
+
+    /** Whether writes that await a snapshot are crowding out what is only read. This is known only once the budget is full. */
+    public boolean isCrowdedByWrites() {
+        long unflushedBytes = 0;
+        for (RangeCache cache : caches) {
+            unflushedBytes += cache.unflushedBytes();
+        }
+        return unflushedBytes > budgetBytes / 2;
+    }
+
+    /** Whether eviction is keeping up. A cache that has been in use for long is always full, and still has room for what is newer. */
+    public boolean canEvictForMore() {
+        return pressure() < 1.1;
+    }
+
+    /** Evicts a little, if over budget. Must not run during a job's call. */
+    public void sweep() {
+        if (sweepsToSkip > 0 && pressure() < 1.5) {
+            sweepsToSkip--;
+            return;
+        }
+        long usedBefore = usedBytes;
+        int passedOver = 0;
+        int swept = 0;
+        while (swept < STEPS_PER_SWEEP && usedBytes > budgetBytes && passedOver < caches.size()) {
+            // At twice the budget, processing waits for memory, so even a little is worth the time.
+            boolean isWorthIt = pressure() > 2 || caches.getFirst().isWorthSweeping();
+            passedOver = isWorthIt ? 0 : passedOver + 1;
+            swept += isWorthIt ? STEPS_PER_VISIT : 0;
+            if (!isWorthIt || caches.getFirst().sweep(STEPS_PER_VISIT)) {
+                caches.addLast(caches.removeFirst());
+                roundsOverBudget += isWorthIt ? 1 : 0;
+            }
+        }
+        roundsOverBudget = usedBytes > budgetBytes ? roundsOverBudget : 0;
+        boolean wasFutile = usedBefore - usedBytes < (long) swept * MIN_BYTES_PER_STEP;
+        sweepsToSkip = wasFutile && roundsOverBudget > 2L * caches.size() ? SWEEPS_PER_REST : 0;
+    }
+
+    /** Writes that held their pages no longer do, so the sweep has something to find. */
+    void onSnapshot() {
+        roundsOverBudget = 0;
+        sweepsToSkip = 0;
+    }
+
+    void register(RangeCache cache) {
+        caches.add(cache);
+    }
+
+    void unregister(RangeCache cache) {
+        caches.remove(cache);
+    }
+
+    void account(long bytes) {
+        usedBytes += bytes;
+    }
+}

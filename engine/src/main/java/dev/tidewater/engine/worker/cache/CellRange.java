@@ -1,0 +1,89 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Copies a key's first cells between two names out of memory. Unlike a job's scan, it needs no page beyond its limit. */
+public final class CellRange {
+    /** Judges a cell by its value. One that is left out still counts towards the limit, which bounds what a read loads. */
+    public interface Filter {
+        boolean keeps(byte[] bytes, int start, int length);
+    }
+
+    private static final int MOST_BYTES = 1 << 20;
+    private static final int LOAD_BYTES_PER_CELL = 64;
+
+    private final CellWriter out = new CellWriter();
+    private final int limit;
+    private final Filter filter;
+    private int count;
+    private long leftOutBytes;
+
+    private CellRange(int limit, Filter filter) {
+        this.filter = filter;
+        this.limit = limit;
+    }
+
+    /**
+     * Returns what memory lacks, or else hands over the cells. If it stops early, the next cell's name follows them as a
+     * deletion.
+     */
+    public static Optional<PageQuery> read(
+            CachedKey key,
+            byte[] from,
+            byte[] until,
+            int limit,
+            Filter filter,
+            PinnedPages pins,
+            Consumer<byte[]> then) {
+        CellRange range = new CellRange(limit, filter);
+        Optional<PageQuery> missed = range.collect(key, from, until, pins);
+        if (missed.isEmpty()) {
+            then.accept(range.out.toArray());
+        }
+        return missed;
+    }
+
+    private Optional<PageQuery> collect(CachedKey key, byte[] from, byte[] until, PinnedPages pins) {
+        byte[] next = from;
+        // Only a value can be held, and its name is the first of its state.
+        if (key.held != null && Arrays.equals(key.held.name(), from)) {
+            byte[] value = key.held.encode();
+            if (filter.keeps(value, 0, value.length)) {
+                out.add(from, from.length, value, 0, value.length);
+            }
+            count++;
+            next = CellNames.after(from);
+        }
+        CellReader cell = new CellReader();
+        while (CellNames.compare(next, until) < 0) {
+            CachedPage page = key.covering(next);
+            if (page == null) {
+                int wantedBytes = LOAD_BYTES_PER_CELL * (limit - count + 1) + 4 * out.size();
+                return Optional.of(new PageQuery(key.key, next, until, Math.min(wantedBytes, MOST_BYTES)));
+            }
+            page.usedLately = true;
+            pins.add(page);
+            for (boolean more = cell.reset(page.cells).seek(next);
+                    more && cell.compareTo(until) < 0;
+                    more = cell.next()) {
+                if (count++ == limit || out.size() + leftOutBytes >= MOST_BYTES) {
+                    out.add(cell.name(), cell.nameLength(), cell.array(), 0, -1);
+                    return Optional.empty();
+                }
+                if (filter.keeps(cell.array(), cell.valueStart(), cell.valueLength())) {
+                    out.add(cell);
+                } else {
+                    leftOutBytes += cell.valueLength();
+                }
+            }
+            next = page.until;
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one load brought that the cache lacked. Whoever waited reads from here when the cache has not kept it, so a call
+ * makes progress however small memory is. It is right until the key is next written.
+ */
+public final class LoadedPages {
+    public static final LoadedPages NONE = new LoadedPages(List.of());
+
+    private final List<CachedPage> pages;
+
+    /** @param pages in order */
+    LoadedPages(List<CachedPage> pages) {
+        this.pages = pages;
+    }
+
+    public long bytes() {
+        long bytes = 0;
+        for (CachedPage page : pages) {
+            bytes += page.footprint();
+        }
+        return bytes;
+    }
+
+    /** The page that has what the asker of a query needs first: the key's own, or else one of these. */
+    @Nullable
+    CachedPage answering(CachedKey key, PageQuery query) {
+        CachedPage cached = key.answering(query);
+        if (cached != null || !query.backward()) {
+            return cached != null ? cached : covering(query.from());
+        }
+        return pages.reversed().stream()
+                .filter(page -> query.isAnsweredBy(page.from, page.until))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Nullable
+    CachedPage covering(byte[] name) {
+        int low = 0;
+        int high = pages.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            CachedPage page = pages.get(middle);
+            if (CellNames.compare(name, page.from) < 0) {
+                high = middle - 1;
+            } else if (CellNames.compare(name, page.until) >= 0) {
+                low = middle + 1;
+            } else {
+                return page;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,17 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Where a range's misses go. */
+public interface PageSource {
+    /**
+     * Answers later, and only with success: with pages of the key, one of which contains the start of the query. They
+     * must hold every write that has been evicted from memory.
+     *
+     * @param firstTouch whether nothing else of the key is known or asked for
+     */
+    void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then);
+}

@@ -1,0 +1,372 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.PackedKey;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
+public final class RangeCache {
+    private static final int EVICTED_WRITE_BITS = 1 << 20;
+
+    /** Nothing is known of the size of loads until the first has come, and values can be megabytes. */
+    private static final int MAX_LOADS_AT_FIRST = 32;
+
+    private static final int MAX_LOADS = 512;
+
+    /** Looking at a slot counts as copying this much, so that an export of nothing also ends in time. */
+    private static final int VISIT_BYTES = 16;
+
+    private final CacheBudget memory;
+    private final PageSource source;
+    private final KeyTable table = new KeyTable();
+    private final ReadAhead readAhead = new ReadAhead();
+
+    /** By hash, the keys with writes that may no longer be in memory. A false positive costs only speed. */
+    private final BitSet evictedWrites = new BitSet();
+
+    private long usualLoadBytes;
+    private long snapshotThrough;
+    private long usedBytes;
+    private long loadedBytes;
+    private int loadsInFlight;
+
+    /** The clock's hand: a slot of the table, and a name among the pages of the key there. */
+    private int hand;
+
+    private byte[] handName = CellNames.FIRST;
+
+    /** What the hand found to be waiting for a snapshot in its last whole round, and so far in this one. */
+    private long unflushedBytes;
+
+    private long unflushedBytesPassed;
+    private boolean isHandKeyUnflushed;
+    private boolean closed;
+
+    public RangeCache(CacheBudget memory, PageSource source) {
+        this.memory = memory;
+        this.source = source;
+        memory.register(this);
+    }
+
+    /** Finds or adds a key. The result is good until the next sweep, or for as long as it is loading or retained. */
+    public CachedKey key(int hash, byte[] bytes, int offset, int length) {
+        CachedKey key = table.find(hash, bytes, offset, length);
+        if (key == null) {
+            key = new CachedKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+            table.add(key);
+            account(key.footprint());
+        } else if (key.packed != null) {
+            inherit(key, new PackedKey(key.key, key.packed).unpack());
+            dropPacked(key);
+        }
+        return key;
+    }
+
+    public CachedKey key(byte[] bytes) {
+        return key(Keys.hash(bytes), bytes, 0, bytes.length);
+    }
+
+    public void apply(CachedKey key, WriteSet writes, long commit) {
+        account(memory.editor.apply(key, writes, commit));
+    }
+
+    /** Runs an action when the cache has more of a key. That may not be what was asked for: the action must look again. */
+    public void load(CachedKey key, PageQuery query, Runnable then) {
+        load(key, query, true, _ -> then.run());
+    }
+
+    /**
+     * A query joins one in flight that starts at the same name. It also joins a key's first, which often brings all of it.
+     *
+     * @param mustCache false if the caller can read what it is given, so that a large scan need not go through the cache
+     */
+    public void load(CachedKey key, PageQuery query, boolean mustCache, Consumer<LoadedPages> then) {
+        PageLoad load = loadToJoin(key, query);
+        boolean isNew = load == null;
+        if (load == null) {
+            // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
+            load = new PageLoad(query, hasEvictedWrites(key.hash) ? snapshotThrough : 0);
+        }
+        load.mustCache |= mustCache;
+        load.waiters.add(then);
+        if (isNew) {
+            start(key, load, readAhead.extend(key.hash, query));
+        }
+    }
+
+    /**
+     * Touches what memory has of keys that are about to be used. A lookup is a chain of reads that each wait for main
+     * memory; taking many chains a link at a time lets the processor wait for them together.
+     */
+    public void warm(int[] hashes, int count) {
+        table.warm(hashes, count);
+    }
+
+    public int loadsInFlight() {
+        return loadsInFlight;
+    }
+
+    /** How much it has loaded and kept in all its life. */
+    public long loadedBytes() {
+        return loadedBytes;
+    }
+
+    /** Loads the pages that a call's key is about to walk into, if there is time for that. Nothing waits for them. */
+    public void prefetch(CachedKey key, List<byte[]> names) {
+        for (byte[] name : names) {
+            if (loadsInFlight < MAX_LOADS / 2 && hasRoomForLoad() && key.covering(name) == null) {
+                load(key, new PageQuery(key.key, name, CellNames.after(name), 1, 1), () -> {});
+            }
+        }
+    }
+
+    public boolean hasRoomForLoad() {
+        return loadsInFlight < (usualLoadBytes == 0 ? MAX_LOADS_AT_FIRST : MAX_LOADS);
+    }
+
+    /** A guess at what the loads in flight will bring. */
+    public long expectedBytes() {
+        return loadsInFlight * usualLoadBytes;
+    }
+
+    /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
+    public boolean hasEvictedWrites(int hash) {
+        return evictedWrites.get(hash % EVICTED_WRITE_BITS);
+    }
+
+    /** Takes pages that the previous owner had in memory. */
+    public void inherit(PackedKey inherited) {
+        int hash = Keys.hash(inherited.key());
+        if (closed || hasEvictedWrites(hash)) {
+            return;
+        }
+        CachedKey key = table.find(hash, inherited.key(), 0, inherited.key().length);
+        if (key == null) {
+            key = new CachedKey(inherited.key(), hash);
+            key.packed = inherited.pages();
+            key.packedLately = true;
+            table.add(key);
+            account(key.footprint() + key.packed.length);
+        } else if (key.pageCount() == 0 && key.packed == null) {
+            // One that has pages has had its first touch, which brought the same.
+            inherit(key, inherited.unpack());
+        }
+    }
+
+    /** Says that loads will find the writes of all commits up to this one. */
+    public void snapshotHolds(long commit) {
+        snapshotThrough = Math.max(snapshotThrough, commit);
+        memory.onSnapshot();
+        unflushedBytes = 0;
+        unflushedBytesPassed = 0;
+    }
+
+    /** Whether the cache, or a load that has just ended, can answer the start of a query. */
+    public boolean knows(CachedKey key, LoadedPages loaded, PageQuery query) {
+        return loaded.answering(key, query) != null;
+    }
+
+    /**
+     * The pages that answer a query, which must be {@linkplain #knows known}.
+     *
+     * @param extraBytes room for the key's working set, which follows them
+     */
+    public List<Page> answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
+        List<Page> pages = new ArrayList<>();
+        memory.export.addAnswer(key, loaded, query, pages);
+        if (extraBytes > 0) {
+            memory.export.addWorkingSet(key, extraBytes, true, pages);
+        }
+        return pages;
+    }
+
+    /** The answer to a query that has waited for so long that the cache may have got it some other way. */
+    public Optional<List<Page>> cachedAnswer(PageQuery query) {
+        CachedKey key = key(query.key());
+        return knows(key, LoadedPages.NONE, query)
+                ? Optional.of(answer(key, LoadedPages.NONE, query, 0))
+                : Optional.empty();
+    }
+
+    /**
+     * Copies out about {@code maxBytes} of a slice's working set, and returns where to go on from, or -1 at the end.
+     * Keys that come or go meanwhile may be missed or repeated.
+     */
+    public int exportWorkingSet(
+            Slice slice,
+            int position,
+            int maxBytes,
+            IntUnaryOperator bytesByHash,
+            boolean withValues,
+            List<PackedKey> out) {
+        int slot = position;
+        List<Page> pages = new ArrayList<>();
+        for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
+            CachedKey key = table.at(slot);
+            bytes += VISIT_BYTES;
+            if (key != null && slice.contains(key.hash)) {
+                pages.clear();
+                memory.export.addWorkingSet(key, bytesByHash.applyAsInt(key.hash), withValues, pages);
+                if (key.packed != null || !pages.isEmpty()) {
+                    out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));
+                    bytes += key.key.length + out.getLast().pages().length;
+                }
+            }
+        }
+        return slot < table.capacity() ? slot : -1;
+    }
+
+    public void close() {
+        account(-usedBytes);
+        closed = true;
+        memory.unregister(this);
+    }
+
+    long unflushedBytes() {
+        return unflushedBytes;
+    }
+
+    /** Not while nearly all of it must stay: the hand would go round and round, on time that events need. */
+    boolean isWorthSweeping() {
+        return usedBytes - unflushedBytes > unflushedBytes / 4;
+    }
+
+    /** Moves the clock's hand over some slots and pages, and returns whether it has gone all the way round. */
+    boolean sweep(int steps) {
+        for (int left = steps; left > 0; left--) {
+            CachedKey key = table.at(hand);
+            CachedPage page = key == null ? null : key.ceiling(handName);
+            if (key != null && page != null) {
+                handName = page.until;
+                if (page.writtenIn > snapshotThrough) {
+                    unflushedBytesPassed += page.footprint() + (isHandKeyUnflushed ? 0 : key.footprint());
+                    isHandKeyUnflushed = true;
+                }
+                account(evicts(key, page) ? -key.remove(page) : 0);
+                continue;
+            }
+            if (key != null && key.packed != null && !key.packedLately) {
+                dropPacked(key);
+            } else if (key != null) {
+                key.packedLately = false;
+            }
+            if (key != null && key.isUnused()) {
+                account(-key.footprint());
+                table.removeAt(hand);
+            }
+            handName = CellNames.FIRST;
+            isHandKeyUnflushed = false;
+            hand = (hand + 1) % table.capacity();
+            if (hand == 0) {
+                unflushedBytes = unflushedBytesPassed;
+                unflushedBytesPassed = 0;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static @Nullable PageLoad loadToJoin(CachedKey key, PageQuery query) {
+        if (key.loads == null) {
+            return null;
+        }
+        for (PageLoad load : key.loads) {
+            if (key.pageCount() == 0 || load.startsLike(query)) {
+                return load;
+            }
+        }
+        return null;
+    }
+
+    private void start(CachedKey key, PageLoad load, PageQuery query) {
+        boolean firstTouch = key.pageCount() == 0;
+        if (key.loads == null) {
+            key.loads = new ArrayList<>(1);
+        }
+        key.loads.add(load);
+        loadsInFlight++;
+        source.load(query, key.hash, firstTouch, pages -> {
+            loadsInFlight--;
+            if (closed) {
+                return;
+            }
+            LoadedPages loaded = take(key, load, query, pages);
+            List<PageLoad> loads = Objects.requireNonNull(key.loads);
+            loads.remove(load);
+            key.loads = loads.isEmpty() ? null : loads;
+            load.waiters.forEach(waiter -> waiter.accept(loaded));
+        });
+    }
+
+    /** @param pages the answer as an unbroken row, and then perhaps other pages of the key */
+    private LoadedPages take(CachedKey key, PageLoad load, PageQuery query, List<Page> pages) {
+        int row = 0;
+        int bytes = 0;
+        do {
+            bytes += pages.get(row++).cells().length;
+        } while (row < pages.size()
+                && Arrays.equals(pages.get(row - 1).until(), pages.get(row).from()));
+        // It rises at once and falls slowly, since too low a guess costs memory and too high a one only a little time.
+        usualLoadBytes = Math.max(usualLoadBytes + (bytes - usualLoadBytes) / 16, bytes / 2 + 1);
+        boolean keep = readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes) || load.mustCache;
+        loadedBytes += keep ? bytes : 0;
+        List<CachedPage> pieces = new ArrayList<>(2);
+        for (Page page : pages.subList(0, row)) {
+            account(memory.editor.fillGaps(key, page, keep, pieces));
+        }
+        inherit(key, pages.subList(row, pages.size()));
+        return new LoadedPages(pieces);
+    }
+
+    /** The previous owner was at work where each row of pages starts, so that is passed on if the range moves again. */
+    private void inherit(CachedKey key, List<Page> pages) {
+        List<CachedPage> pieces = new ArrayList<>(2);
+        Page before = null;
+        for (Page page : pages) {
+            pieces.clear();
+            account(memory.editor.fillGaps(key, page, true, pieces));
+            boolean goesOn = before != null
+                    && Arrays.equals(before.until(), page.from())
+                    && CellNames.areEntries(before.from(), page.until());
+            if (!pieces.isEmpty() && !goesOn) {
+                pieces.getFirst().lastCall = 1;
+            }
+            before = page;
+        }
+    }
+
+    private void dropPacked(CachedKey key) {
+        account(-Objects.requireNonNull(key.packed).length);
+        key.packed = null;
+    }
+
+    private boolean evicts(CachedKey key, CachedPage page) {
+        if (page.usedLately || page.writtenIn > snapshotThrough || page.pins > 0) {
+            page.usedLately = false;
+            return false;
+        }
+        if (page.writtenIn == 0) {
+            return true;
+        }
+        // Set even if the page must stay for now. Later loads then go to our own runs, and do not hold it back in turn.
+        evictedWrites.set(key.hash % EVICTED_WRITE_BITS);
+        return key.loads == null || page.writtenIn <= key.loads.getFirst().holdsThrough;
+    }
+
+    private void account(long bytes) {
+        usedBytes += bytes;
+        memory.account(bytes);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import java.util.Arrays;
+
+/**
+ * Decides how far a load reads beyond what was asked for, and whether the cache keeps it.
+ *
+ * <p>Keys often walk through a map in step, as when each reads the entry of a week ago. A miss therefore brings the next
+ * few dozen entries too, which lie in the same block. The amount is drawn afresh for each load, or all keys would run out
+ * together. A key that comes straight back for what follows gets twice as much each time, as a file's reader would.
+ *
+ * <p>It remembers only the latest loads, in small tables by the key's hash, where a collision costs no more than a load.
+ */
+final class ReadAhead {
+    private static final int MIN_BYTES = 96;
+    private static final int SPREAD_BYTES = 640;
+    private static final int MAX_BYTES = 256 << 10;
+
+    /** A scan that brings more than this is kept only if its key was scanned lately too. */
+    private static final int LARGE_SCAN_BYTES = 8 << 10;
+
+    private static final int SLOTS = 256;
+
+    /** Where a key's last load ended. */
+    private record Walk(int hash, int untilHash, int aheadBytes, boolean cached) {}
+
+    private final Walk[] walks = new Walk[SLOTS];
+    private final int[] scannedLately = new int[SLOTS];
+    private long draws;
+
+    /** Adds to a query that wants read-ahead. */
+    PageQuery extend(int hash, PageQuery query) {
+        if (query.aheadBytes() == 0) {
+            return query;
+        }
+        long mixed = (hash + ++draws * 0x9E3779B97F4A7C15L) * 0xBF58476D1CE4E5B9L;
+        int bytes = MIN_BYTES + (int) ((mixed >>> 40) % SPREAD_BYTES);
+        if (continues(hash, query)) {
+            bytes = Math.max(bytes, 2 * walks[slotOf(hash)].aheadBytes());
+        }
+        return query.withAheadBytes(Math.min(Math.max(bytes, query.aheadBytes()), MAX_BYTES));
+    }
+
+    /**
+     * Notes an answer, and returns whether it is worth caching. A whole history that is read once would push out pages that
+     * are used all the time, and cutting it into pages would cost as much as reading it.
+     */
+    boolean onLoaded(int hash, PageQuery query, Page last, int bytes) {
+        int slot = slotOf(hash);
+        boolean cached = true;
+        if (query.wantedBytes() > LARGE_SCAN_BYTES && bytes > LARGE_SCAN_BYTES + query.aheadBytes()) {
+            cached = continues(hash, query) ? walks[slot].cached() : scannedLately[slot] == hash + 1;
+            scannedLately[slot] = hash + 1;
+        }
+        walks[slot] = new Walk(hash, Arrays.hashCode(last.until()), query.aheadBytes(), cached);
+        return cached;
+    }
+
+    private boolean continues(int hash, PageQuery query) {
+        Walk walk = walks[slotOf(hash)];
+        return walk != null && walk.hash() == hash && walk.untilHash() == Arrays.hashCode(query.from());
+    }
+
+    private static int slotOf(int hash) {
+        return hash & (SLOTS - 1);
+    }
+}

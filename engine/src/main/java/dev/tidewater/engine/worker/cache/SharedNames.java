@@ -1,0 +1,36 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.storage.cell.CellNames;
+import java.util.Arrays;
+
+/**
+ * Lets the pages of different keys share their bounds, which are mostly the same few names. That saves two arrays a page,
+ * and keeps the ones that every lookup compares in the processor's cache.
+ */
+final class SharedNames {
+    /** Longer names are seldom the same for two keys, and would stay here when their pages have gone. */
+    private static final int LONGEST_SHARED_BYTES = 64;
+
+    private final byte[][] recent = new byte[4096][];
+
+    SharedNames() {
+        Arrays.fill(recent, CellNames.FIRST);
+    }
+
+    /** The memory that a bound takes, if it is a page's own. */
+    static int unsharedBytes(byte[] name) {
+        return name.length > LONGEST_SHARED_BYTES ? name.length : 0;
+    }
+
+    byte[] share(byte[] name) {
+        if (name.length > LONGEST_SHARED_BYTES) {
+            return name;
+        }
+        int hash = Arrays.hashCode(name);
+        int slot = (hash ^ (hash >>> 12)) & (recent.length - 1);
+        if (!Arrays.equals(recent[slot], name)) {
+            recent[slot] = name;
+        }
+        return recent[slot];
+    }
+}

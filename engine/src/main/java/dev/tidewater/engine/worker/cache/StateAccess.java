@@ -1,0 +1,421 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.ListWalks;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.cell.RangeDeletions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A job's view of one key for one call: its own writes over the pages in memory. Reused from call to call. */
+public final class StateAccess implements KeyState {
+    /** What one read may turn into objects. Beyond it the call fails, and not the worker. */
+    static final long MAX_READ_BYTES = 128 << 20;
+
+    static final int OBJECT_BYTES_PER_CELL = 64;
+
+    /** The exact limit on a call's writes is checked at its end. This only stops one before it fills the heap. */
+    private static final long MAX_WRITE_BYTES = 32 << 20;
+
+    /** Up to this many cells that memory has are deleted one by one, since a range deletion makes each later load dearer. */
+    private static final int MAX_SINGLE_DELETIONS = 16;
+
+    private static final int FIRST_LAZY_SCAN_BYTES = 2 << 10;
+    private static final int SCAN_BYTES = 256 << 10;
+    private static final int MAX_LOAD_BYTES = 1 << 20;
+
+    /** The next page is fetched when a key has walked to within this many small cells of a page's end. */
+    private static final int PREFETCH_DISTANCE = 5;
+
+    private static final int MAX_PREFETCHED_CELL_BYTES = 128;
+    private static final int MAX_PREFETCHES = 8;
+
+    private static final byte[] NO_CELLS = {};
+    private static final CachedKey NO_KEY = new CachedKey(CellNames.FIRST, 0);
+
+    /** Where a call goes when it reads what memory lacks. */
+    public interface Misses {
+        /** Returns once the load has ended, or throws if the call is to be abandoned. */
+        LoadedPages await(PageQuery query);
+
+        /** Throws, since a call that only {@linkplain StateAccess#peek peeks} has come to a read that memory could answer. */
+        default void stopPeeking() {
+            throw new IllegalStateException("this call cannot peek");
+        }
+    }
+
+    /** What all the calls of one stage share. */
+    public static final class Shared {
+        private final Map<String, DeclaredState> states = new HashMap<>();
+        private int calls;
+    }
+
+    private record DeclaredState(Class<?> kind, byte[] start) {}
+
+    private final Shared shared;
+    private final Misses misses;
+    private final Runnable checkThread;
+    private final Consumer<StateSpec> checkSpec;
+    private final WriteSet writes = new WriteSet();
+    private final CellReader reader = new CellReader();
+    private final List<byte[]> prefetches = new ArrayList<>(0);
+    private final Map<String, ListWalks> listWalks = new HashMap<>(0);
+    private CachedKey key = NO_KEY;
+    private LoadedPages loaded = LoadedPages.NONE;
+    private @Nullable PinnedPages pins;
+    private int callNumber;
+    private long bytesRead;
+    private long copiedBytes;
+    private long walkedBytes;
+    private boolean keyIsHot;
+    private boolean peeks;
+
+    public StateAccess(Shared shared, Misses misses) {
+        this(shared, misses, () -> {}, _ -> {});
+    }
+
+    /**
+     * @param checkThread throws if the job's code has come on a thread of its own
+     * @param checkSpec throws if it must not touch that state
+     */
+    public StateAccess(Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec) {
+        this.checkSpec = checkSpec;
+        this.checkThread = checkThread;
+        this.shared = shared;
+        this.misses = misses;
+    }
+
+    /** @param hot whether more of the key's events are expected in this commit, so that a value may be left unencoded */
+    public void begin(CachedKey newKey, @Nullable PinnedPages newPins, boolean hot) {
+        key = newKey;
+        pins = newPins;
+        keyIsHot = hot;
+        callNumber = ++shared.calls;
+        bytesRead = 0;
+        copiedBytes = 0;
+        walkedBytes = 0;
+        dropLoaded();
+        prefetches.clear();
+        if (!listWalks.isEmpty()) {
+            listWalks.clear();
+        }
+        writes.clear();
+    }
+
+    /** While this is set, the first read of stored state may miss, but is never answered. Such a call must not be resumed. */
+    public void peek(boolean onlyPeeks) {
+        peeks = onlyPeeks;
+    }
+
+    /** Keeps nothing of the last call alive. */
+    public void clear() {
+        key = NO_KEY;
+        pins = null;
+        peeks = false;
+        writes.clear();
+    }
+
+    /** Lets go of pages that the cache may not have, when the call has ended. */
+    public void dropLoaded() {
+        reader.reset(NO_CELLS);
+        if (loaded != LoadedPages.NONE) {
+            loaded = LoadedPages.NONE;
+        }
+    }
+
+    /** No less than a parked call can have made of what it has read. */
+    public long bytesRead() {
+        return bytesRead + loaded.bytes();
+    }
+
+    /** The part of that which it has asked for whole. What a lazy walk has passed is seldom kept. */
+    public long copiedBytes() {
+        return copiedBytes;
+    }
+
+    /** The names at which the key is likely to miss in one of its next calls. */
+    public List<byte[]> prefetches() {
+        return prefetches;
+    }
+
+    public WriteSet writes() {
+        return writes;
+    }
+
+    @Override
+    public <T> ValueState<T> state(ValueSpec<T> spec) {
+        return new StoredValue<>(this, startOf(spec, ValueSpec.class), spec.codec());
+    }
+
+    @Override
+    public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
+        return new StoredMap<>(this, startOf(spec, MapSpec.class), spec.keyCodec(), spec.valueCodec());
+    }
+
+    @Override
+    public <T> ListState<T> state(ListSpec<T> spec) {
+        byte[] start = startOf(spec, ListSpec.class);
+        return new StoredList<>(
+                new StoredValue<>(this, start, StoredList.Bounds.CODEC),
+                new StoredMap<>(this, start, Codecs.LONG, spec.codec()),
+                listWalks.computeIfAbsent(spec.name(), _ -> new ListWalks()));
+    }
+
+    /** @param inMap whether the cell is one of many, so that a miss should also load those that follow */
+    <T> @Nullable T get(byte[] name, Codec<T> codec, boolean inMap) {
+        requireItsThread();
+        if (writes.unencoded != null && writes.unencoded.isOf(name)) {
+            return writes.unencoded.read(codec);
+        }
+        int written = writes.find(name);
+        if (written >= 0) {
+            byte[] value = writes.value(written);
+            return value == null ? null : decode(codec, value, 0, value.length);
+        }
+        if (writes.deletionCovering(name) != null) {
+            return null;
+        }
+        if (key.held != null && key.held.isOf(name)) {
+            stopIfPeeking();
+            return key.held.read(codec);
+        }
+        CachedPage known = key.pageOfValue(name);
+        if (known != null) {
+            use(known);
+            bytesRead += key.valueLength;
+            return decode(codec, known.cells, key.valueStart, key.valueLength);
+        }
+        CachedPage cached = key.covering(name);
+        // An earlier load says nothing of a value, which may have been held then and have been encoded since.
+        CachedPage page = cached != null || !inMap ? cached : loaded.covering(name);
+        while (page == null) {
+            page = load(name, CellNames.after(name), 1, inMap);
+        }
+        if (!seek(reader, page, name, inMap) || reader.compareTo(name) != 0) {
+            return null;
+        }
+        if (!inMap && page == cached) {
+            key.rememberValue(name, page, reader.valueStart(), reader.valueLength());
+        }
+        bytesRead += reader.valueLength();
+        return decode(codec, page.cells, reader.valueStart(), reader.valueLength());
+    }
+
+    <T> void set(byte[] name, Codec<T> codec, T value) {
+        requireItsThread();
+        if (!(keyIsHot && writes.putUnencoded(name, codec, value))) {
+            writes.put(name, codec.encode(value));
+        }
+    }
+
+    void put(byte[] name, byte @Nullable [] value) {
+        requireItsThread();
+        writes.put(name, value);
+        if (writes.bytes() > MAX_WRITE_BYTES) {
+            throw new IllegalStateException("one event wrote far more than the 8 MiB that a call may write and emit");
+        }
+    }
+
+    /** Deletes the cells between two names of one state, without loading any. */
+    void deleteRange(byte[] from, byte[] until) {
+        requireItsThread();
+        if (CellNames.compare(from, until) >= 0) {
+            return;
+        }
+        List<byte[]> few = fewCachedNames(from, until);
+        if (few != null) {
+            writes.forget(from, until);
+            few.forEach(name -> put(name, null));
+        } else if (CellNames.stateLength(from, from.length) == from.length) {
+            // An entry with an empty key is stored among the values.
+            put(from, null);
+            writes.deleteRange(CellNames.after(from), until);
+        } else {
+            writes.deleteRange(from, until);
+        }
+    }
+
+    /** @param toItsEnd whether the caller will read all of it, so that loads should be large from the first */
+    CellCursor cursor(byte[] from, byte[] until, boolean descending, boolean toItsEnd) {
+        requireItsThread();
+        return CellCursor.of(this, from, until, descending, toItsEnd ? SCAN_BYTES : FIRST_LAZY_SCAN_BYTES);
+    }
+
+    void onCellCopied(long bytes) {
+        copiedBytes += bytes;
+    }
+
+    void requireItsThread() {
+        checkThread.run();
+    }
+
+    void onCellRead(int valueBytes) {
+        bytesRead += valueBytes + OBJECT_BYTES_PER_CELL;
+    }
+
+    /** Stored bytes that a codec refuses are a fault of the job, and must not pass for a bad input record. */
+    static <T> T decode(Codec<T> codec, byte[] bytes, int offset, int length) {
+        try {
+            return codec.decode(bytes, offset, length);
+        } catch (BadRecordException e) {
+            throw new IllegalStateException("stored state does not suit its codec: " + e.getMessage(), e);
+        }
+    }
+
+    CachedPage pageAt(byte[] name, byte[] until, int wantedBytes) {
+        CachedPage page = find(name);
+        while (page == null) {
+            page = load(name, until, grown(wantedBytes), true);
+        }
+        return page;
+    }
+
+    /** The page that reaches up to a name. */
+    CachedPage pageBefore(byte[] from, byte[] until, int wantedBytes) {
+        PageQuery query = new PageQuery(key.key, from, until, grown(wantedBytes), 0, true);
+        CachedPage page = loaded.answering(key, query);
+        while (page == null) {
+            loaded = misses.await(query);
+            page = loaded.answering(key, query);
+        }
+        return page;
+    }
+
+    /** A call that has read much is likely to read as much again. */
+    private int grown(int wantedBytes) {
+        return (int) Math.min(wantedBytes + bytesRead, MAX_LOAD_BYTES);
+    }
+
+    /** Null unless the cache knows all the names between two, and they are few. */
+    private @Nullable List<byte[]> fewCachedNames(byte[] from, byte[] until) {
+        List<byte[]> names = new ArrayList<>();
+        byte[] at = from;
+        for (int pages = 0; CellNames.compare(at, until) < 0; pages++) {
+            CachedPage page = key.covering(at);
+            if (page == null || pages == MAX_SINGLE_DELETIONS) {
+                return null;
+            }
+            for (boolean more = reader.reset(page.cells).seek(at);
+                    more && reader.compareTo(until) < 0;
+                    more = reader.next()) {
+                if (names.size() == MAX_SINGLE_DELETIONS) {
+                    return null;
+                }
+                names.add(reader.copyName());
+            }
+            at = page.until;
+        }
+        return names;
+    }
+
+    private @Nullable CachedPage find(byte[] name) {
+        CachedPage cached = key.covering(name);
+        return cached != null ? cached : loaded.covering(name);
+    }
+
+    /** Null if the call waited for somebody else's load, which brought something else. */
+    private @Nullable CachedPage load(byte[] from, byte[] until, int wantedBytes, boolean readAhead) {
+        // A call that keeps missing is walking through its state, so it gets more each time.
+        int aheadBytes = readAhead ? (int) Math.min(1 + 3 * walkedBytes, MAX_LOAD_BYTES) : 0;
+        loaded = misses.await(new PageQuery(key.key, from, until, wantedBytes, aheadBytes));
+        return find(from);
+    }
+
+    /** @param isPlace whether the name says where in a map the key is at work, as that of a value or a whole scan does not */
+    boolean seek(CellReader reader, CachedPage page, byte[] name, boolean isPlace) {
+        use(page);
+        boolean found = reader.reset(page.cells).seek(name);
+        if (isPlace) {
+            int cellBytes = found ? reader.end() - reader.passedUntil() : 0;
+            walkedBytes += cellBytes;
+            // A key that deletes what it has read goes on without moving in its page.
+            boolean goesOn = page.lastCall == 0 ? leavePageBefore(page) : reader.passedUntil() >= page.cursor;
+            page.walked = goesOn && (page.walked || page.lastCall == 0 || reader.passedUntil() > page.cursor);
+            if (goesOn && page.lastCall != callNumber) {
+                prefetchIfNearEnd(reader, page, cellBytes);
+            }
+            page.lastCall = callNumber;
+            page.cursor = reader.passedUntil();
+        }
+        return found;
+    }
+
+    /** A key that has walked out of a page seldom goes back. Returns whether that is how it came here. */
+    private boolean leavePageBefore(CachedPage page) {
+        CachedPage before = key.hasManyPages() ? null : key.lower(page.from);
+        if (before == null || before.lastCall == 0 || !Arrays.equals(before.until, page.from)) {
+            return false;
+        }
+        before.lastCall = 0;
+        before.usedLately = false;
+        before.passed = true;
+        return true;
+    }
+
+    private void prefetchIfNearEnd(CellReader reader, CachedPage page, int cellBytes) {
+        if (cellBytes == 0
+                || cellBytes > MAX_PREFETCHED_CELL_BYTES
+                || page.cells.length - reader.end() > PREFETCH_DISTANCE * cellBytes
+                || prefetches.size() == MAX_PREFETCHES) {
+            return;
+        }
+        int state = CellNames.stateLength(reader.name(), reader.nameLength());
+        boolean stateGoesOn = page.until.length > state && Arrays.equals(page.until, 0, state, reader.name(), 0, state);
+        // A write with no read makes a page that ends right after its own name.
+        if (stateGoesOn && page.until.length != reader.nameLength() + 1) {
+            prefetches.add(page.until);
+        }
+    }
+
+    /** Comes before anything in a page is read. */
+    private void use(CachedPage page) {
+        page.usedLately = true;
+        page.passed = false;
+        if (pins != null) {
+            pins.add(page);
+        }
+        stopIfPeeking();
+    }
+
+    private void stopIfPeeking() {
+        if (peeks) {
+            misses.stopPeeking();
+        }
+    }
+
+    private byte[] startOf(StateSpec spec, Class<?> kind) {
+        requireItsThread();
+        checkSpec.accept(spec);
+        String name = spec.name();
+        DeclaredState state = shared.states.get(name);
+        if (state == null) {
+            if (name.equals(RangeDeletions.STATE)) {
+                throw new IllegalArgumentException("a state cannot be called U+0001, which the engine uses");
+            }
+            state = new DeclaredState(kind, CellNames.startOf(name));
+            shared.states.put(name, state);
+        }
+        if (state.kind() != kind) {
+            throw new IllegalArgumentException("state '" + name + "' is declared by both a " + kind.getSimpleName()
+                    + " and a " + state.kind().getSimpleName() + "; rename one");
+        }
+        return state.start();
+    }
+}

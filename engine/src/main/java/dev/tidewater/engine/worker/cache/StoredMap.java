@@ -1,0 +1,127 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Scan;
+import dev.tidewater.engine.storage.cell.CellNames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A map is one cell for each entry, whose sub-key is the entry's key. */
+record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Codec<V> valueCodec)
+        implements MapState<K, V> {
+
+    @Override
+    public @Nullable V get(K key) {
+        return access.get(nameOf(key), valueCodec, true);
+    }
+
+    @Override
+    public void put(K key, V value) {
+        Objects.requireNonNull(value, "a map or a list in state cannot hold null");
+        access.put(nameOf(key), valueCodec.encode(value));
+    }
+
+    @Override
+    public void remove(K key) {
+        access.put(nameOf(key), null);
+    }
+
+    @Override
+    public Scan<Map.Entry<K, V>> scan(@Nullable K from, @Nullable K until) {
+        return Scan.of(descending -> iterator(from, until, descending, entry -> entry));
+    }
+
+    @Override
+    public List<Map.Entry<K, V>> entries() {
+        return readAll(start, CellNames.endOfState(start));
+    }
+
+    @Override
+    public List<Map.Entry<K, V>> entries(K from, K until) {
+        return readAll(nameOf(from), nameOf(until));
+    }
+
+    @Override
+    public void removeRange(@Nullable K from, @Nullable K until) {
+        access.deleteRange(lowerBound(from), upperBound(until));
+    }
+
+    <T> Iterator<T> iterator(
+            @Nullable K from, @Nullable K until, boolean descending, Function<Map.Entry<K, V>, T> item) {
+        CellCursor cursor = access.cursor(lowerBound(from), upperBound(until), descending, false);
+        return new Iterator<>() {
+            private byte @Nullable [] lastName;
+            private boolean hasLooked;
+            private boolean hasNext;
+
+            @Override
+            public boolean hasNext() {
+                access.requireItsThread();
+                if (cursor.isOutOfDate()) {
+                    cursor.restartAfter(lastName);
+                    hasLooked = false;
+                }
+                if (!hasLooked) {
+                    hasNext = cursor.next();
+                    hasLooked = true;
+                }
+                return hasNext;
+            }
+
+            @Override
+            public T next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                hasLooked = false;
+                lastName = Arrays.copyOf(cursor.name, cursor.nameLength);
+                return item.apply(entryAt(cursor));
+            }
+        };
+    }
+
+    private List<Map.Entry<K, V>> readAll(byte[] from, byte[] until) {
+        List<Map.Entry<K, V>> entries = new ArrayList<>();
+        long bytes = 0;
+        for (CellCursor cursor = access.cursor(from, until, false, true); cursor.next(); ) {
+            int cellBytes = cursor.nameLength + cursor.valueLength + StateAccess.OBJECT_BYTES_PER_CELL;
+            access.onCellCopied(cellBytes);
+            bytes += cellBytes;
+            if (bytes > StateAccess.MAX_READ_BYTES) {
+                throw new IllegalStateException("one read of state '" + CellNames.stateOf(start, start.length)
+                        + "' would take over " + (StateAccess.MAX_READ_BYTES >> 20) + " MiB of memory; use scan()");
+            }
+            entries.add(entryAt(cursor));
+        }
+        return entries;
+    }
+
+    private Map.Entry<K, V> entryAt(CellCursor cell) {
+        return Map.entry(
+                StateAccess.decode(keyCodec, cell.name, start.length, cell.nameLength - start.length),
+                StateAccess.decode(valueCodec, cell.value, cell.valueStart, cell.valueLength));
+    }
+
+    private byte[] lowerBound(@Nullable K from) {
+        return from == null ? start : nameOf(from);
+    }
+
+    private byte[] upperBound(@Nullable K until) {
+        return until == null ? CellNames.endOfState(start) : nameOf(until);
+    }
+
+    private byte[] nameOf(K key) {
+        byte[] subKey = keyCodec.encode(key);
+        byte[] name = Arrays.copyOf(start, start.length + subKey.length);
+        System.arraycopy(subKey, 0, name, start.length, subKey.length);
+        return name;
+    }
+}

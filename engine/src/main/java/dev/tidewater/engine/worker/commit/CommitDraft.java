@@ -1,0 +1,329 @@
+package dev.tidewater.engine.worker.commit;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
+import dev.tidewater.engine.journal.output.OutputBuffer;
+import dev.tidewater.engine.journal.output.OutputTopic;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.Unencoded;
+import dev.tidewater.engine.worker.call.Emitted;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The commit that has not been sealed yet: its number, its size, and the outputs of all ranges. */
+public final class CommitDraft {
+    private static final int RESERVED_OVERHEAD_BYTES = 16;
+
+    /** An upsert's place is its buffer and position; or -1 for none; or, from here downwards, its index among the held. */
+    private static final long FIRST_HELD = -2;
+
+    /** A key's latest upsert, not encoded yet, with the place of the one before. */
+    private record Held(int output, Unencoded<?> value, long previous) {}
+
+    /** One topic's buffers, made when first used. They last for the term, because they count its sequences. */
+    private record Topic(
+            int id, OutputTopic known, @Nullable OutputBuffer[] buffers) {}
+
+    private final List<Output<?, ?>> outputs;
+    private final Map<String, Topic> topics = new HashMap<>();
+    private final List<Topic> topicOfOutput;
+    private final List<OutputTopic> written;
+    private final List<OutputBuffer> used = new ArrayList<>();
+    private final List<@Nullable Held> held = new ArrayList<>();
+    private final BitSet upsertTopics = new BitSet();
+
+    /** Those of them to which an event of this commit has written under another key than its own. */
+    private final BitSet sharedKeyTopics = new BitSet();
+
+    private long number = 1;
+    private long reservedBytes;
+    private long bytes;
+
+    public CommitDraft(Job job, JobTopology layout) {
+        this.outputs = job.outputs();
+        for (JobTopology.Topic topic : layout.outputs()) {
+            OutputTopic known = new OutputTopic(topic.name(), topic.partitions());
+            if (job.stages().stream()
+                    .anyMatch(stage -> !stage.isInternal() && stage.input().equals(topic.name()))) {
+                known.markAsInput();
+            }
+            if (layout.inputs().stream().anyMatch(input -> input.topic().equals(topic.name()))
+                    && !known.isAlsoInput()) {
+                known.markAsInternal();
+            }
+            topics.put(topic.name(), new Topic(topics.size(), known, new OutputBuffer[topic.partitions()]));
+        }
+        this.topicOfOutput = outputs.stream()
+                .map(output -> topic(nameOf(output, job, layout)))
+                .toList();
+        for (int output = 0; output < outputs.size(); output++) {
+            if (outputs.get(output).upserts()) {
+                upsertTopics.set(topicOfOutput.get(output).id());
+            }
+        }
+        this.written = Stream.concat(job.outputTopics().stream().map(this::topic), topicOfOutput.stream())
+                .map(Topic::known)
+                .distinct()
+                .toList();
+    }
+
+    /** The largest key and value, together, that the output with this place among the job's can take just now. */
+    public int maxRecordBytes(int output) {
+        return topicOfOutput.get(output).known().maxRecordBytes();
+    }
+
+    /** The layout may also have topics that only older code wrote. */
+    List<OutputTopic> writtenTopics() {
+        return written;
+    }
+
+    /** Whether Kafka or the job has another number of partitions than this term, for a topic in which records are placed by key. */
+    boolean misplacesKeysIn(JobTopology layout) {
+        return topicOfOutput.stream()
+                .map(Topic::known)
+                .anyMatch(own -> layout.findOutput(own.name())
+                        .filter(now -> now.hasGrown() || now.partitions() != own.partitions())
+                        .isPresent());
+    }
+
+    /** Whether it may have a record for a partition of which no end is known yet. */
+    boolean lacksAFloor() {
+        if (written.stream().allMatch(OutputTopic::hasAllFloors)) {
+            return false;
+        }
+        return used.stream().anyMatch(buffer -> !buffer.hasFloor())
+                || held.stream()
+                        .anyMatch(late -> late != null
+                                && !topicOfOutput.get(late.output()).known().hasAllFloors());
+    }
+
+    public long number() {
+        return number;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    void grow(int moreBytes) {
+        bytes += moreBytes;
+    }
+
+    /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
+    public boolean mayPutOffEncoding(CachedKey key) {
+        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MOST_RESERVED_BYTES;
+    }
+
+    void reserve(int mostBytes) {
+        reservedBytes += mostBytes + RESERVED_OVERHEAD_BYTES;
+    }
+
+    /**
+     * Adds one call's outputs. An upsert replaces the last record that its event's key emitted to an upsert output in
+     * this commit, if that has the same key and either the same size or none yet. That moves it ahead of other keys' records,
+     * so it ends for a topic, until the next commit, once any event writes there under a key that is not its own.
+     *
+     * @param lastUpsert what the previous call for the same key in this commit returned, or -1
+     */
+    public long addOutputs(byte[] eventKey, List<Emitted> emitted, long lastUpsert) {
+        long upsert = lastUpsert;
+        for (int i = 0; i < emitted.size(); i++) {
+            upsert = switch (emitted.get(i)) {
+                case Emitted.LateUpsert record
+                when keysAreOwn(record.output(), record.value().name(), eventKey) -> hold(record, upsert);
+                case Emitted.LateUpsert(int output, Unencoded<?> value) ->
+                    add(output, value.name(), value.encode(), settle(upsert));
+                case Emitted.Encoded(int output, byte[] key, byte[] value) -> {
+                    boolean overtakes = keysAreOwn(output, key, eventKey) && mayOvertake(output, upsert);
+                    yield add(output, key, value, overtakes ? upsert : settle(upsert));
+                }
+            };
+        }
+        return upsert;
+    }
+
+    /** Adds a record that the job did not process, cut short if its topic would not take it whole. */
+    void addDeadLetter(String topicName, DeadLetter letter) {
+        Topic topic = topic(topicName);
+        add(
+                topic,
+                letter.partition() % topic.buffers().length,
+                letter.fitting(topic.known().maxRecordBytes()));
+    }
+
+    /** How many of a topic's partitions this commit has no record for. */
+    public int countUnwrittenPartitions(String topicName) {
+        int count = 0;
+        for (OutputBuffer buffer : topic(topicName).buffers()) {
+            count += buffer == null || buffer.isEmpty() ? 1 : 0;
+        }
+        return count;
+    }
+
+    public void addToPartitions(String topicName, int from, int until, byte[] value) {
+        Topic topic = topic(topicName);
+        for (int partition = from; partition < until; partition++) {
+            add(topic, partition, new OutputRecords.Entry(null, value, List.of()));
+        }
+    }
+
+    /** Takes the outputs, and becomes the draft of the next commit. */
+    List<OutputBatch> seal() {
+        for (int index = 0; index < held.size(); index++) {
+            settle(FIRST_HELD - index);
+        }
+        held.clear();
+        sharedKeyTopics.clear();
+        reservedBytes = 0;
+        List<OutputBatch> batches = new ArrayList<>();
+        used.forEach(buffer -> batches.add(buffer.drain()));
+        used.clear();
+        number++;
+        bytes = 0;
+        return batches;
+    }
+
+    /** Where the outputs of all sealed commits end. */
+    List<JournalRecord.OutputEnds> outputEnds() {
+        return written.stream()
+                .map(known -> new JournalRecord.OutputEnds(
+                        known.name(),
+                        Arrays.stream(topic(known.name()).buffers())
+                                .map(buffer -> buffer == null ? 0 : buffer.nextSequence())
+                                .toList(),
+                        IntStream.range(0, known.partitions())
+                                .mapToObj(known::floorOf)
+                                .toList()))
+                .toList();
+    }
+
+    /** Whether no upsert in the output's topic can pass a record of the same key, this one included. */
+    private boolean keysAreOwn(int output, byte[] key, byte[] eventKey) {
+        int topic = topicOfOutput.get(output).id();
+        if (upsertTopics.get(topic) && !sharedKeyTopics.get(topic) && !Arrays.equals(key, eventKey)) {
+            for (int index = 0; index < held.size(); index++) {
+                Held late = held.get(index);
+                if (late != null && topicOfOutput.get(late.output()).id() == topic) {
+                    settle(FIRST_HELD - index);
+                }
+            }
+            sharedKeyTopics.set(topic);
+        }
+        return !sharedKeyTopics.get(topic);
+    }
+
+    private long add(int output, byte[] key, byte[] value, long upsert) {
+        Topic topic = topicOfOutput.get(output);
+        boolean upserts = outputs.get(output).upserts();
+        if (upserts && upsert >= 0 && !sharedKeyTopics.get(topic.id()) && replace(topic, upsert, key, value)) {
+            return upsert;
+        }
+        int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+        OutputBuffer buffer = buffer(topic, partition);
+        long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+        int position = buffer.add(key, value);
+        bytes += buffer.size() - position;
+        if (upserts) {
+            return place | position;
+        }
+        return upsert >>> Integer.SIZE == place >>> Integer.SIZE ? -1 : upsert;
+    }
+
+    private void add(Topic topic, int partition, OutputRecords.Entry entry) {
+        OutputBuffer buffer = buffer(topic, partition);
+        int before = buffer.size();
+        buffer.add(entry);
+        bytes += buffer.size() - before;
+    }
+
+    private boolean replace(Topic topic, long upsert, byte[] key, byte[] value) {
+        int place = (int) (upsert >>> Integer.SIZE);
+        return place % topics.size() == topic.id()
+                && Objects.requireNonNull(topic.buffers()[place / topics.size()])
+                        .replace((int) upsert, key, value);
+    }
+
+    private long hold(Emitted.LateUpsert record, long upsert) {
+        Held earlier = heldAt(upsert);
+        if (earlier != null
+                && earlier.output() == record.output()
+                && earlier.value().replaceWith(record.value())) {
+            return upsert;
+        }
+        long index = held.size();
+        held.add(new Held(record.output(), record.value(), settle(upsert)));
+        reserve(record.value().mostBytes());
+        return FIRST_HELD - index;
+    }
+
+    /** Whether a record can be added while the key's upsert is still held, without changing what a reader sees. */
+    private boolean mayOvertake(int output, long upsert) {
+        Held earlier = heldAt(upsert);
+        return earlier == null
+                || (!outputs.get(output).upserts()
+                        && topicOfOutput.get(output).id()
+                                != topicOfOutput.get(earlier.output()).id());
+    }
+
+    /** Encodes and adds an upsert if it is held, and returns where it is then. */
+    public long settle(long upsert) {
+        Held late = heldAt(upsert);
+        if (late == null) {
+            return upsert;
+        }
+        held.set((int) (FIRST_HELD - upsert), null);
+        return add(late.output(), late.value().name(), late.value().encode(), late.previous());
+    }
+
+    private @Nullable Held heldAt(long upsert) {
+        return upsert <= FIRST_HELD ? held.get((int) (FIRST_HELD - upsert)) : null;
+    }
+
+    private Topic topic(String name) {
+        Topic topic = topics.get(name);
+        if (topic == null) {
+            throw new IllegalStateException("this worker's job writes " + name
+                    + ", which the controller's job does not. Run the same job on both");
+        }
+        return topic;
+    }
+
+    /** The caller must add to it. */
+    private OutputBuffer buffer(Topic topic, int partition) {
+        OutputBuffer buffer = topic.buffers()[partition];
+        if (buffer == null) {
+            buffer = new OutputBuffer(topic.known(), partition);
+            topic.buffers()[partition] = buffer;
+        }
+        if (buffer.isEmpty()) {
+            used.add(buffer);
+        }
+        return buffer;
+    }
+
+    private static String nameOf(Output<?, ?> output, Job job, JobTopology layout) {
+        for (int i = 0; output.isInternal() && i < job.stages().size(); i++) {
+            Stage<?, ?> stage = job.stages().get(i);
+            if (stage.isInternal() && stage.input().equals(output.topic())) {
+                return layout.inputs().get(i).topic();
+            }
+        }
+        return output.topic();
+    }
+}

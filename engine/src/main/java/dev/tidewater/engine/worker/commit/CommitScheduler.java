@@ -1,0 +1,70 @@
+package dev.tidewater.engine.worker.commit;
+
+import java.time.Duration;
+
+/**
+ * When a draft should be sealed. Most of what a commit costs does not depend on its size, so commits should be as few as
+ * latency allows.
+ *
+ * <ul>
+ *   <li>At the end of the log, input is read once an interval and committed as soon as it has been processed. An event
+ *       then waits for one interval at most, and not for one to be read and another to be committed.
+ *   <li>Behind it, a commit may go on growing while it is small beside the backlog. That adds little to what its events
+ *       have already waited, and lets a key's later results replace its earlier ones.
+ * </ul>
+ */
+public final class CommitScheduler {
+    /** How far the term is with its input. */
+    public record Intake(boolean roundUnfinished, long runnableBacklog) {}
+
+    private static final int BACKLOG_PER_COMMITTED_EVENT = 8;
+    private static final int MOST_INTERVALS_PER_COMMIT = 4;
+    private static final long LONGEST_SLOW_ROUND_NANOS = Duration.ofMillis(25).toNanos();
+
+    private final long intervalNanos;
+    private long usualLatencyNanos;
+    private long sealedNanos;
+    private long eventsAtSeal;
+    private boolean advanced;
+    private long advancedNanos;
+
+    CommitScheduler(Duration interval, long nowNanos) {
+        this.intervalNanos = interval.toNanos();
+        this.sealedNanos = nowNanos;
+    }
+
+    /** The time between rounds of reading. When Kafka is slow commits get fewer by themselves, and so should reads. */
+    long roundNanos() {
+        return Math.max(intervalNanos, Math.min(usualLatencyNanos / 2, LONGEST_SLOW_ROUND_NANOS));
+    }
+
+    void onAdvanced(long nowNanos) {
+        if (!advanced) {
+            advanced = true;
+            advancedNanos = nowNanos;
+        }
+    }
+
+    /** @param events how many the term has processed in all */
+    long dueNanos(Intake intake, long events) {
+        if (!advanced) {
+            return sealedNanos + intervalNanos;
+        }
+        if (intake.runnableBacklog() > BACKLOG_PER_COMMITTED_EVENT * (events - eventsAtSeal)) {
+            return sealedNanos + MOST_INTERVALS_PER_COMMIT * intervalNanos;
+        }
+        // A straggler, such as a miss or a slow broker, is waited for a little, and otherwise gets a commit of its own.
+        return Math.max(
+                sealedNanos + intervalNanos / 2, advancedNanos + (intake.roundUnfinished() ? intervalNanos / 4 : 0));
+    }
+
+    void onSealed(long nowNanos, long events) {
+        sealedNanos = nowNanos;
+        eventsAtSeal = events;
+        advanced = false;
+    }
+
+    void onCounted(long latencyNanos) {
+        usualLatencyNanos += (latencyNanos - usualLatencyNanos) / 16;
+    }
+}

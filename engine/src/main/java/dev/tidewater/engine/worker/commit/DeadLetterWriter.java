@@ -1,0 +1,101 @@
+package dev.tidewater.engine.worker.commit;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.KeyedTimer;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Passes on what one range could not process. Each method returns false if the stage has nowhere to put it. */
+public final class DeadLetterWriter {
+    public static final String OVERSIZED = "it is larger than " + (Log.MAX_RECORD_BYTES >> 20) + " MiB";
+
+    /** Ends the reason of a record that only its key's owner could tell to be bad. */
+    public static final String RAISED_WATERMARK =
+            " (its time has moved the watermark all the same, which may have made later events late)";
+
+    private final Stage<?, ?> stage;
+    private final Partition partition;
+    private final CommitDraft draft;
+    private final TermCounters tally;
+
+    public DeadLetterWriter(Stage<?, ?> stage, Partition partition, CommitDraft draft, TermCounters tally) {
+        this.stage = stage;
+        this.partition = partition;
+        this.draft = draft;
+        this.tally = tally;
+    }
+
+    /** The usual cause is a producer built on librdkafka, whose default is not the Java client's. */
+    public String misplaced() {
+        return "its key belongs in another partition by " + stage.partitioner()
+                + "; partitionedBy(...) must name the producer's partitioner";
+    }
+
+    public boolean add(Records records, int index, String reason) {
+        return count(add(stage.deadLetterTopic(), records, index, reason));
+    }
+
+    /** A timer that failed becomes a record with its key and no value. */
+    public boolean add(KeyedTimer failed, long offset, String reason) {
+        return count(add(
+                stage.deadLetterTopic(),
+                new DeadLetter(partition.index(), offset, failed.key(), null, failed.timer() + ": " + reason)));
+    }
+
+    public boolean addLate(Records records, int index, long watermark) {
+        boolean added = add(stage.lateTopic(), records, index, "late: the watermark was " + watermark);
+        if (added) {
+            tally.countLate(stage.name());
+        }
+        return added;
+    }
+
+    private boolean add(@Nullable String topic, Records records, int index, String reason) {
+        int header = stage.isInternal() && Envelope.holdsEvent(records, index) ? Envelope.HEADER_BYTES : 0;
+        byte[] key = copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+        byte[] value =
+                copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
+        long offset = records.offsets()[index];
+        long millis = header > 0 ? Envelope.timestampOf(records, index) : records.timestamps()[index];
+        Records.Oversized whole = records.oversizedAt(index);
+        return add(
+                topic,
+                whole == null
+                        ? new DeadLetter(partition.index(), offset, key, value, reason)
+                                .withOwnHeaders(OutputRecords.headersOf(records, index, DeadLetter.MOST_OWN_HEADERS))
+                                .withTimestamp(millis)
+                        : new DeadLetter(
+                                partition.index(),
+                                offset,
+                                key,
+                                value,
+                                reason,
+                                Math.max(0, whole.keyBytes()),
+                                Math.max(0, whole.valueBytes() - header),
+                                Optional.empty(),
+                                millis));
+    }
+
+    private boolean add(@Nullable String topic, DeadLetter letter) {
+        if (topic != null) {
+            draft.addDeadLetter(topic, letter);
+        }
+        return topic != null;
+    }
+
+    private boolean count(boolean added) {
+        tally.deadLetters += added ? 1 : 0;
+        return added;
+    }
+
+    private static byte @Nullable [] copy(byte[] data, int start, int length) {
+        return length < 0 ? null : Arrays.copyOfRange(data, start, start + length);
+    }
+}

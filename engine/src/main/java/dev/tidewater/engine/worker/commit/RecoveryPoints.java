@@ -1,0 +1,53 @@
+package dev.tidewater.engine.worker.commit;
+
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+
+/**
+ * A term's recovery point, and when to help it on. It passes a commit only once that commit's outputs are published, so one
+ * blocked record would hold it, and the trimming of the journal, for as long as the block lasts. A commit that
+ * <b>carries</b> all the unpublished outputs again frees it.
+ */
+final class RecoveryPoints {
+    private static final int COMMITS_BETWEEN_CARRIES = 16;
+
+    /** So that carrying adds at most an eighth to the journal. */
+    private static final int BACKLOGS_BETWEEN_CARRIES = 8;
+
+    private final Loop loop;
+    private final Settings settings;
+    private RecoveryPoint current;
+    private long movedNanos;
+    private long bytesSinceMove;
+
+    RecoveryPoints(Loop loop, Settings settings, RecoveryPoint first) {
+        this.loop = loop;
+        this.settings = settings;
+        this.current = first;
+        this.movedNanos = loop.nanos();
+    }
+
+    RecoveryPoint current() {
+        return current;
+    }
+
+    void onSealed(int bytes) {
+        bytesSinceMove += bytes;
+    }
+
+    void advanceTo(RecoveryPoint point) {
+        if (point.commit() > current.commit()) {
+            current = point;
+            movedNanos = loop.nanos();
+            bytesSinceMove = 0;
+        }
+    }
+
+    boolean isCarryDue(long backlogBytes) {
+        long enoughBytes = Math.max(
+                (long) COMMITS_BETWEEN_CARRIES * settings.commitBytes(), BACKLOGS_BETWEEN_CARRIES * backlogBytes);
+        return bytesSinceMove > enoughBytes
+                && loop.nanos() - movedNanos > 2 * settings.failureTimeout().toNanos();
+    }
+}

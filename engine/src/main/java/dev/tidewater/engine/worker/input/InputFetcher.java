@@ -1,0 +1,515 @@
+package dev.tidewater.engine.worker.input;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Gaps;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills one term's input queues. Each answer is offered to every range of its partition, and a range that is just ahead
+ * of a read in flight waits for that read, so ranges that are near each other fall into step. One that is far behind,
+ * or full, reads on its own and holds nobody up. The {@link InputBudget} bounds what they all hold together.
+ */
+public final class InputFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(InputFetcher.class);
+    private static final long NEAR_OFFSETS = 4096;
+    private static final int PARTITIONS_THAT_COVER_A_READ = 4;
+    private static final int SAMPLE_READS = 8;
+    private static final int SAMPLE_BYTES = 16 << 10;
+    private static final long WATCH_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long LOAN_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Where a read begins, and the leader epoch that it names. */
+    private record From(long offset, int epoch) {
+        static From nextOf(InputQueue queue) {
+            return new From(queue.readOffset(), queue.readEpoch());
+        }
+
+        /** Whether to wait for this read, in the hope of sharing its answer. */
+        boolean isJustBefore(From next) {
+            return offset == next.offset
+                    ? epoch == next.epoch
+                    : offset < next.offset && next.offset - offset < NEAR_OFFSETS;
+        }
+    }
+
+    private final Ports ports;
+    private final Topics topics;
+
+    private final IntFunction<PartitionCheck.Stake> stakes;
+    private final IntPredicate acceptsCompaction;
+    private final Runnable onInput;
+    private final int queueBytes;
+    private final LongSupplier roundNanos;
+    private final LongSupplier earliestMillis;
+    private final long retryNanos;
+    private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
+    private final Map<Integer, List<From>> readsInFlight = new HashMap<>();
+    private final List<PartitionCheck> partitionChecks = new ArrayList<>();
+    private final IdlePartitions idlePartitions;
+    private final InputBudget budget;
+    private final TombstoneGuard tombstones;
+    private IntPredicate takesTombstones = _ -> false;
+    private IntPredicate needsWholeBacklog = _ -> false;
+    private JobTopology layout;
+    private long loanTickets;
+    private long serial;
+    private long lastRoundNanos;
+    private long lastWatchNanos;
+    private int watchesInFlight;
+    private int roundReadsLeft;
+    private boolean roundScheduled;
+    private boolean sampling;
+    private int sampled = -1;
+
+    /**
+     * @param stakes for each stage, what is at stake if its input grows
+     * @param acceptsCompaction for each stage, whether it may pass what compaction has removed
+     * @param roundNanos the time between reads at the end of the log
+     * @param earliestMillis a time of day that has surely passed
+     */
+    public InputFetcher(
+            Ports ports,
+            Settings settings,
+            Topics topics,
+            JobTopology layout,
+            IntFunction<PartitionCheck.Stake> stakes,
+            IntPredicate acceptsCompaction,
+            LongSupplier roundNanos,
+            LongSupplier earliestMillis,
+            Runnable onInput) {
+        this.ports = ports;
+        this.topics = topics;
+        this.layout = layout;
+        this.onInput = onInput;
+        this.queueBytes = settings.commitBytes();
+        this.budget = new InputBudget(settings);
+        this.roundNanos = roundNanos;
+        this.earliestMillis = earliestMillis;
+        this.retryNanos = settings.heartbeatInterval().toNanos();
+        this.stakes = stakes;
+        this.acceptsCompaction = acceptsCompaction;
+        this.tombstones = new TombstoneGuard(ports);
+        layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
+        this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
+        this.lastRoundNanos = ports.loop().nanos();
+        this.lastWatchNanos = lastRoundNanos;
+    }
+
+    /** Says which stages take tombstones. Even if they accept compaction, they do not accept the loss of one. */
+    public void guardTombstonesOf(IntPredicate stages) {
+        takesTombstones = stages;
+    }
+
+    /** Says which others have no allowance for gaps in a new job's backlog. */
+    public void guardBacklogsOf(IntPredicate stages) {
+        needsWholeBacklog = stages;
+    }
+
+    private boolean guardsTombstones(int stage) {
+        return takesTombstones.test(stage) && acceptsCompaction.test(stage);
+    }
+
+    /** Takes in a later layout. The ranges that were reading a topic which it replaces have all been succeeded. */
+    public void update(JobTopology next) {
+        JobTopology before = layout;
+        layout = next;
+        for (int stage = 0; stage < partitionChecks.size(); stage++) {
+            int first = layout.firstPartitionOf(stage);
+            if (!layout.source(first).equals(before.source(first))) {
+                partitionChecks.set(stage, newCheck(stage));
+                layout.partitionsOf(stage).forEach(readsInFlight::remove);
+            }
+        }
+    }
+
+    /** The latest that this term has been told. */
+    public JobTopology layout() {
+        return layout;
+    }
+
+    public InputQueue open(Range range, long offsetHint) {
+        PartitionCheck check = partitionCheck(range.partition());
+        check.lookIfDue();
+        InputQueue queue = new InputQueue(range, offsetHint, check, ports.loop()::nanos);
+        queue.answeredNanos = ports.loop().nanos();
+        queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
+                .add(queue);
+        return queue;
+    }
+
+    public void close(InputQueue queue) {
+        queues.computeIfPresent(
+                queue.partition(), (partition, open) -> open.remove(queue) && open.isEmpty() ? null : open);
+        queue.clear();
+        budget.onClosed(queue);
+    }
+
+    private PartitionCheck newCheck(int stage) {
+        return new PartitionCheck(ports, layout.inputs().get(stage), stakes.apply(stage), () -> serial, onInput);
+    }
+
+    private PartitionCheck partitionCheck(int partition) {
+        return partitionChecks.get(layout.stageOf(partition));
+    }
+
+    /** Whether records of the latest round are still to come, or to be processed. */
+    public boolean isRoundUnfinished() {
+        return roundReadsLeft > 0 || lag() > 0;
+    }
+
+    /** How many offsets the ranges are behind, all together. */
+    public long lag() {
+        long lag = 0;
+        for (List<InputQueue> open : queues.values()) {
+            for (InputQueue queue : open) {
+                lag += queue.lag();
+            }
+        }
+        return lag;
+    }
+
+    /** Reads for the queues that have room. Those at the end of the log read in rounds, which makes for fewer, fuller reads. */
+    public void refill() {
+        long now = ports.loop().nanos();
+        long intervalNanos = roundNanos.getAsLong();
+        boolean roundIsDue = now - lastRoundNanos >= intervalNanos;
+        budget.collectLoans();
+        budget.divide(queues.values());
+        int readBytes = Math.clamp(budget.readBytes(), 1, Math.max(1, queueBytes / 2));
+        List<InputQueue> borrowers = new ArrayList<>();
+        for (List<InputQueue> open : queues.values()) {
+            open.sort(Comparator.comparingLong(InputQueue::readOffset));
+            for (InputQueue queue : open) {
+                if (!wantsRead(queue, now)) {
+                    continue;
+                }
+                if (queue.nextRecordBytes() > readBytes) {
+                    // A range that cannot get to the record at once would only keep others waiting.
+                    if (queue.hasStarted() && queue.isEmpty()) {
+                        queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;
+                        borrowers.add(queue);
+                    }
+                } else if (roundIsDue || queue.isBehind()) {
+                    if (roundIsDue && lastRoundNanos != now) {
+                        lastRoundNanos = now;
+                        roundReadsLeft = 0;
+                    }
+                    read(queue.partition(), From.nextOf(queue), readBytes, null);
+                } else if (!roundScheduled) {
+                    roundScheduled = true;
+                    ports.loop().schedule(lastRoundNanos + intervalNanos - now, () -> {
+                        roundScheduled = false;
+                        refill();
+                    });
+                }
+            }
+        }
+        readLargeRecords(borrowers, now);
+    }
+
+    private void readLargeRecords(List<InputQueue> borrowers, long now) {
+        borrowers.sort(Comparator.comparingLong(queue -> queue.loanTicket));
+        for (InputQueue queue : borrowers) {
+            int stage = layout.stageOf(queue.partition());
+            if (budget.canLend(stage)) {
+                queue.loanTicket = 0;
+                InputBudget.Loan loan = budget.lend(queue, stage, now);
+                read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
+            } else if (queue.problem.isEmpty() && !budget.hasLentSince(stage, now - LOAN_PATIENCE_NANOS)) {
+                queue.problem = InputProblems.noRoom(
+                        layout.locate(queue.partition()), queue.readOffset(), queue.nextRecordBytes());
+            }
+        }
+    }
+
+    /** A range that is held stops reading once its queue is full, and only this tells it how far behind it falls. */
+    public void watchEnds() {
+        long now = ports.loop().nanos();
+        if (now - lastWatchNanos < WATCH_NANOS || watchesInFlight > 0) {
+            return;
+        }
+        lastWatchNanos = now;
+        for (List<InputQueue> open : queues.values()) {
+            for (InputQueue queue : open) {
+                queue.partitionCheck().lookIfDue();
+                if (!queue.offered && queue.readOffset() >= 0) {
+                    watchEnd(queue);
+                }
+                queue.offered = false;
+            }
+        }
+    }
+
+    private void watchEnd(InputQueue queue) {
+        watchesInFlight++;
+        ports.log().estimateExtent(layout.source(queue.partition()), result -> {
+            watchesInFlight--;
+            if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
+                queue.watchedEnd = extent.end();
+            }
+        });
+    }
+
+    /** Follows the end of some partition for a few reads, for no range, unless it is doing so already. */
+    public void sample() {
+        if (!sampling) {
+            sampling = true;
+            // Always the same one, or a spare would end up with connections to every broker.
+            sampled = sampled >= 0 ? sampled : ports.random().nextInt(layout.inputPartitions());
+            Partition partition = layout.locate(sampled);
+            ports.log()
+                    .estimateExtent(partition, extent -> sample(partition, extent.map(Log.Extent::end), SAMPLE_READS));
+        }
+    }
+
+    private void sample(Partition partition, Result<Long> offset, int readsLeft) {
+        if (readsLeft > 0 && offset instanceof Result.Ok<Long>(Long from)) {
+            ports.log()
+                    .read(
+                            partition,
+                            from,
+                            SAMPLE_BYTES,
+                            read -> sample(partition, read.map(Records::nextOffset), readsLeft - 1));
+        } else {
+            sampling = false;
+        }
+    }
+
+    private boolean wantsRead(InputQueue queue, long now) {
+        if (queue.isBlocked() || isTruncated(queue)) {
+            return false;
+        }
+        if (queue.readOffset() < 0
+                || queue.queuedBytes() >= readAheadBytes()
+                || !budget.hasRoomIn(queue)
+                || now < queue.retryAtNanos) {
+            return false;
+        }
+        for (From inFlight : readsInFlight.getOrDefault(queue.partition(), List.of())) {
+            if (inFlight.isJustBefore(From.nextOf(queue))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** What one worker found is in the layout for all later owners, since the log soon grows over the loss. */
+    private boolean isTruncated(InputQueue queue) {
+        JobTopology.Input input = layout.inputs().get(layout.stageOf(queue.partition()));
+        List<Integer> logged = input.state().truncated();
+        if (!logged.isEmpty()
+                && logged.contains(layout.locate(queue.partition()).index())) {
+            queue.reading = RangeStatus.Reading.TRUNCATED;
+            queue.problem = InputProblems.truncated(input.stage(), layout.locate(queue.partition()));
+        }
+        return queue.reading == RangeStatus.Reading.TRUNCATED;
+    }
+
+    /**
+     * While one range waits for its next read the others keep the loop busy, so many ranges need less each. Records that
+     * are read long before their turn only make work for the collector.
+     */
+    private long readAheadBytes() {
+        return queues.size() < PARTITIONS_THAT_COVER_A_READ ? queueBytes : Math.max(1, queueBytes / 2);
+    }
+
+    private void read(int partition, From from, int maxBytes, InputBudget.@Nullable Loan loan) {
+        List<From> inFlight = readsInFlight.computeIfAbsent(partition, it -> new ArrayList<>());
+        if (!inFlight.isEmpty()) {
+            ports.witness().saw(CoverageMark.INPUT_READ_AT_TWO_OFFSETS);
+        }
+        inFlight.add(from);
+        long round = lastRoundNanos;
+        roundReadsLeft++;
+        long askedMillis = earliestMillis.getAsLong();
+        Partition source = layout.source(partition);
+        PartitionCheck check = partitionCheck(partition);
+        readOn(partition, source, from, maxBytes, result -> {
+            Runnable use = () -> {
+                inFlight.remove(from);
+                roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
+                if (source.equals(layout.source(partition))) {
+                    onRead(partition, from, askedMillis, withoutLosses(partition, from.offset(), result), loan);
+                }
+                if (loan != null) {
+                    loan.onAnswered();
+                }
+                onInput.run();
+            };
+            if (result instanceof Result.Ok<Records>(Records records)) {
+                Rechecks.after(
+                        ports.log(),
+                        source,
+                        from.offset(),
+                        records,
+                        source.equals(layout.source(partition)) ? queues.getOrDefault(partition, List.of()) : List.of(),
+                        this::onFailure,
+                        () -> check.admit(use));
+            } else {
+                use.run();
+            }
+        });
+    }
+
+    private void readOn(int partition, Partition source, From from, int maxBytes, Consumer<Result<Records>> then) {
+        ports.log().readOn(source, from.offset(), from.epoch(), maxBytes, result -> {
+            if (guardsTombstones(layout.stageOf(partition))) {
+                tombstones.prepareFor(source, result, () -> then.accept(result));
+            } else {
+                then.accept(result);
+            }
+        });
+    }
+
+    private long backlogEndOf(int partition) {
+        return layout.inputs()
+                .get(layout.stageOf(partition))
+                .state()
+                .backlogEndOf(layout.locate(partition).index());
+    }
+
+    /** Others' topics have gaps of their own, where transactions end or compaction is wanted. */
+    private Result<Records> withoutLosses(int partition, long offset, Result<Records> read) {
+        Partition source = layout.source(partition);
+        if (topics.useOf(source.topic()) != TopicUse.EXTERNAL) {
+            return Gaps.stopAtFirst(source, offset, Gaps.stopAtForeign(source, offset, layout.producerTag(), read));
+        }
+        int stage = layout.stageOf(partition);
+        List<InputQueue> open = queues.getOrDefault(partition, List.of());
+        if (takesTombstones.test(stage)) {
+            tombstones.beginNewRanges(open, backlogEndOf(partition));
+        }
+        if (guardsTombstones(stage)) {
+            return tombstones.stopAtOldGap(source, offset, open, read);
+        }
+        // A table that needs every version would join later records with an older one that it has already read.
+        long allowedUntil = takesTombstones.or(needsWholeBacklog).test(stage) ? 0 : backlogEndOf(partition);
+        long countsFrom = acceptsCompaction.test(stage) ? Long.MAX_VALUE : allowedUntil;
+        return Gaps.stopAtRemoved(source, offset, countsFrom, read);
+    }
+
+    private void onRead(
+            int partition, From from, long askedMillis, Result<Records> result, InputBudget.@Nullable Loan loan) {
+        List<InputQueue> open = queues.getOrDefault(partition, List.of());
+        idlePartitions.onAnswer(result, open, roundNanos.getAsLong());
+        switch (result) {
+            case Result.Ok<Records>(Records records) -> {
+                InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
+                for (InputQueue queue : open) {
+                    if (takesTombstones.test(layout.stageOf(partition))) {
+                        queue.appendTimes().ifPresent(times -> times.onRead(records.endOffset(), askedMillis));
+                    }
+                    queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));
+                    boolean paidFor = loan == null ? budget.hasRoomIn(queue) : loan.isFor(queue);
+                    if (paidFor && queue.queuedBytes() < 2L * queueBytes) {
+                        queue.offer(batch, from.epoch());
+                    }
+                    if (queue.hasStarted()
+                            && queue.readEnds().isEmpty()
+                            && queue.readOffset() == records.nextOffset()) {
+                        lookBack(queue);
+                    }
+                    if (queue.hasStarted()
+                            && queue.readOffset() == records.nextOffset()
+                            && queue.furthestOffset() > records.endOffset()) {
+                        checkEnd(queue);
+                    }
+                }
+                idlePartitions.confirm(layout, partition, open, roundNanos.getAsLong());
+            }
+            case Result.Failed<Records> failed ->
+                open.stream()
+                        .filter(queue -> From.nextOf(queue).equals(from))
+                        .forEach(queue -> onFailure(queue, failed));
+        }
+    }
+
+    private void onContradiction(InputQueue queue, LeaderEpochEnd end) {
+        onFailure(
+                queue,
+                new Result.Failed<>(
+                        Result.Fault.TRUNCATED,
+                        "%s had been read up to %d, but was cut back to offset %d or a little after it"
+                                .formatted(layout.source(queue.partition()), end.offset(), queue.readOffset())));
+    }
+
+    /** A range that was put at the end of a quiet partition, as by an import or a reset, has no read yet to tell a loss by. */
+    private void lookBack(InputQueue queue) {
+        if (queue.lookedBack || queue.readOffset() == 0) {
+            return;
+        }
+        queue.lookedBack = true;
+        ports.log().read(layout.source(queue.partition()), queue.readOffset() - 1, 1, result -> {
+            switch (result) {
+                case Result.Ok<Records>(Records records) -> queue.onLookBack(records);
+                case Result.Failed<Records> failed -> queue.lookedBack = failed.fault() != Result.Fault.UNAVAILABLE;
+            }
+        });
+    }
+
+    private void onFailure(InputQueue queue, Result.Failed<Records> failed) {
+        if (queue.reading == RangeStatus.Reading.TRUNCATED) {
+            return;
+        }
+        JobTopology.Input input = layout.inputs().get(layout.stageOf(queue.partition()));
+        boolean betweenStages = topics.useOf(input.topic()) != TopicUse.EXTERNAL;
+        queue.problem =
+                InputProblems.of(failed, input, layout.locate(queue.partition()), queue.readOffset(), betweenStages);
+        queue.reading = switch (failed.fault()) {
+            case TRIMMED -> queue.isAtStart() ? RangeStatus.Reading.TRIMMED_AT_START : RangeStatus.Reading.TRIMMED;
+            case COMPACTED, DAMAGED, FOREIGN -> RangeStatus.Reading.TRIMMED;
+            case TRUNCATED -> RangeStatus.Reading.TRUNCATED;
+            default -> RangeStatus.Reading.UNKNOWN;
+        };
+        if (failed.fault() == Result.Fault.TRUNCATED) {
+            LOG.error("{}", failed.detail());
+        } else if (failed.fault() == Result.Fault.REFUSED && queue.hasStarted()) {
+            checkEnd(queue);
+        }
+        long pauseNanos = failed.fault() == Result.Fault.UNAVAILABLE ? retryNanos / 8 : retryNanos;
+        queue.retryAtNanos = ports.loop().nanos() + pauseNanos;
+        ports.loop().schedule(pauseNanos, this::refill);
+    }
+
+    /** An offset past the end must not come right merely because the log grows past it again. */
+    private void checkEnd(InputQueue queue) {
+        Partition source = layout.source(queue.partition());
+        long offset = queue.furthestOffset();
+        ports.log().extent(source, result -> {
+            if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)
+                    && extent.end() < offset
+                    && queue.furthestOffset() == offset) {
+                onFailure(
+                        queue,
+                        new Result.Failed<>(
+                                Result.Fault.TRUNCATED,
+                                source + " ends at offset " + extent.end() + ", but had been read up to " + offset));
+            }
+        });
+    }
+}

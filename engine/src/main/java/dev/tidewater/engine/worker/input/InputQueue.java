@@ -1,0 +1,531 @@
+package dev.tidewater.engine.worker.input;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The records that one range has read and not yet processed, without other ranges' keys. */
+public final class InputQueue {
+    /** Is shown a record that is not yet at the head. Returns whether to go on. */
+    public interface Lookout {
+        boolean see(InputBatch batch, int index, long watermark);
+    }
+
+    /** A watermark that holds if the partition has no record at this offset. */
+    record IdleClaim(InputQueue queue, long offset, long watermark) {}
+
+    /** The range's records in one batch. */
+    private static final class Share {
+        final InputBatch batch;
+        final int[] indices;
+
+        /** The watermark before each, or null if the range has none. */
+        final long @Nullable [] watermarks;
+
+        /** Which of them raise the watermark. */
+        final BitSet raising = new BitSet(0);
+
+        final int count;
+
+        /** Where the next read begins. */
+        final long untilOffset;
+
+        int taken;
+        int seen;
+
+        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count, long untilOffset) {
+            this.batch = batch;
+            this.indices = indices;
+            this.watermarks = watermarks;
+            this.count = count;
+            this.untilOffset = untilOffset;
+        }
+    }
+
+    private static final long UNSEEN = -1;
+    private static final long HELD_RETRY_NANOS = 1_000_000_000;
+
+    /** A record's time may take a call of the job's function, so a batch is given this long. The rest of it is read again. */
+    private static final long MOST_NANOS_PER_BATCH = 100_000_000;
+
+    private static final int RECORDS_PER_CLOCK_READING = 16;
+
+    /** The objects and array headers of a queued batch. A quiet partition's batches have little else. */
+    private static final int BYTES_PER_BATCH = 400;
+
+    private final Range range;
+    private final PartitionCheck partitionCheck;
+    private final LongSupplier nanos;
+    private final Deque<Share> shares = new ArrayDeque<>();
+    private @Nullable Checkpoint start;
+    private @Nullable WatermarkRule rule;
+    private @Nullable AppendTimes appendTimes;
+    private long readOffset;
+    private ReadEnds readEnds = ReadEnds.NONE;
+
+    /** The {@linkplain Records.Seal#visit visit} in which the log was last seen to have the batches of its read ends. */
+    private long checkedVisit;
+
+    private long readWatermark = WatermarkRule.NONE;
+    private long idleWatermark = WatermarkRule.NONE;
+    private long endOffset = UNSEEN;
+    private long queuedBytes;
+    private int nextRecordBytes;
+
+    /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
+    private boolean heldBack;
+
+    String problem = "";
+
+    /** Why the watermark stands still although the partition seems idle. */
+    String idleProblem = "";
+
+    /** How many of its topic's {@link FollowerWatch#stalls} it has been told of. */
+    long stallsHeeded;
+
+    /** When a read of its partition was last answered, or else when it was opened. */
+    long answeredNanos;
+
+    long retryAtNanos = Long.MIN_VALUE;
+
+    RangeStatus.Reading reading = RangeStatus.Reading.UNKNOWN;
+
+    /** Whether a read of its partition has been answered since {@link InputFetcher#watchEnds} last looked. */
+    boolean offered = true;
+
+    /** Where its partition ended when last asked, while no read could tell. */
+    long watchedEnd = UNSEEN;
+
+    /** Its place in the line for room for a large record, or 0. */
+    long loanTicket;
+
+    /** Whether the epoch of the record before its offset has been asked for. */
+    boolean lookedBack;
+
+    /** Reading begins at a guess, or not at all if that is negative, until {@link #start} gives the true offset. */
+    InputQueue(Range range, long offsetHint, PartitionCheck partitionCheck, LongSupplier nanos) {
+        this.nanos = nanos;
+        this.partitionCheck = partitionCheck;
+        this.range = range;
+        this.readOffset = offsetHint;
+    }
+
+    public void start(Checkpoint checkpoint, Optional<WatermarkRule> watermarkRule) {
+        List<InputBatch> readEarly = shares.stream().map(share -> share.batch).toList();
+        clear();
+        start = checkpoint;
+        rule = watermarkRule.orElse(null);
+        watermarkRule.ifPresent(it -> it.onStart(checkpoint));
+        readOffset = checkpoint.offset();
+        readEnds = new ReadEnds(checkpoint.readEnds());
+        appendTimes = new AppendTimes(checkpoint);
+        checkedVisit = 0;
+        readWatermark = checkpoint.watermark();
+        nextRecordBytes = 0;
+        problem = "";
+        retryAtNanos = Long.MIN_VALUE;
+        reading = RangeStatus.Reading.UNKNOWN;
+        readEarly.forEach(this::offer);
+    }
+
+    public Range range() {
+        return range;
+    }
+
+    public boolean isEmpty() {
+        return shares.isEmpty();
+    }
+
+    public InputBatch headBatch() {
+        return shares.getFirst().batch;
+    }
+
+    public int headIndex() {
+        Share head = shares.getFirst();
+        return head.indices[head.taken];
+    }
+
+    /** Gives the key hashes of some of the next records, and returns how many. */
+    public int peekHashes(int[] hashes) {
+        Share head = shares.getFirst();
+        int count = Math.min(hashes.length, head.count - head.taken);
+        for (int i = 0; i < count; i++) {
+            hashes[i] = head.batch.hashes()[head.indices[head.taken + i]];
+        }
+        return count;
+    }
+
+    public void removeHead() {
+        Share head = shares.getFirst();
+        if (++head.taken == head.count) {
+            queuedBytes -= shares.removeFirst().batch.bytes();
+        }
+    }
+
+    /** Every record of the range before this offset has been removed. */
+    public long position() {
+        if (isEmpty()) {
+            return readOffset;
+        }
+        // Before the start a batch is kept even if it has nothing for the range, or only a transaction's marker.
+        return shares.getFirst().count == 0
+                ? headBatch().fromOffset()
+                : headBatch().records().offsets()[headIndex()];
+    }
+
+    /** What has been seen of its partition, for a checkpoint at that position. */
+    public List<LeaderEpochEnd> readEnds() {
+        return readEnds.ends();
+    }
+
+    /** For a checkpoint at a position; see {@link Checkpoint#unreadSinceMillis}. */
+    public long unreadSinceMillis(long position) {
+        return appendTimes == null ? 0 : appendTimes.passTo(position);
+    }
+
+    Optional<AppendTimes> appendTimes() {
+        return Optional.ofNullable(appendTimes);
+    }
+
+    /** The record that it has stopped before, if later owners must do so too. */
+    public Optional<FutureRecord> futureRecord() {
+        return rule == null ? Optional.empty() : rule.futureRecord();
+    }
+
+    /** Whether any of its keys has a watermark that comes from beyond this offset. In a joined range, some may be ahead of its reads. */
+    public boolean hasReadPast(long offset) {
+        return readOffset > offset
+                || (start != null && start.leads().stream().anyMatch(lead -> lead.offset() > offset));
+    }
+
+    /** See {@link WatermarkRule#awaitsCommit}. */
+    public boolean awaitsCommit() {
+        return rule != null && rule.awaitsCommit();
+    }
+
+    /** The watermark at that position. */
+    public long watermark() {
+        Share head = shares.peekFirst();
+        return head == null || head.watermarks == null ? readWatermark : head.watermarks[head.taken];
+    }
+
+    /** Whether the record at the head raises the watermark, whatever becomes of it. */
+    public boolean headRaisesWatermark() {
+        Share head = shares.getFirst();
+        return head.raising.get(head.taken);
+    }
+
+    /** The watermark once all that is queued has been processed. */
+    public long readWatermark() {
+        return readWatermark;
+    }
+
+    public long lag() {
+        return Math.max(0, endOffset - position());
+    }
+
+    /**
+     * For operators: how far its partition goes on beyond a committed offset. Unlike {@link #lag}, it goes on growing while nothing
+     * is read. It is unknown before the first answer from Kafka, and once records go to partitions that no range reads.
+     */
+    public long reportedLag(long committedOffset) {
+        long end = Math.max(endOffset, watchedEnd);
+        return end == UNSEEN || isBlocked() ? RangeStatus.UNKNOWN : Math.max(0, end - committedOffset);
+    }
+
+    /** What it waits for once it has been emptied, unless it is at the end of its partition. */
+    public Optional<Wait> waitsFor() {
+        if (!problem.isEmpty() || isBlocked() || endOffset == UNSEEN) {
+            return Optional.of(Wait.INPUT);
+        }
+        return reportedLag(position()) == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
+    }
+
+    /** Whether its topic has gained partitions, so that its range may apply no event and fire no timer. */
+    public boolean isBlocked() {
+        return partitionCheck.hasGrown();
+    }
+
+    public PartitionCheck partitionCheck() {
+        return partitionCheck;
+    }
+
+    public RangeStatus.Reading reading() {
+        return reading;
+    }
+
+    public Optional<String> problem() {
+        return isBlocked() ? partitionCheck.problem() : readProblem().or(partitionCheck::problem);
+    }
+
+    private Optional<String> readProblem() {
+        return Optional.of(problem.isEmpty() ? idleProblem : problem)
+                .filter(text -> !text.isEmpty())
+                .or(() -> rule == null ? Optional.empty() : rule.problem());
+    }
+
+    /** Shows each record once, in order, with the watermark that it will have at the head. */
+    public void lookAhead(Lookout lookout) {
+        for (Share share : shares) {
+            share.seen = Math.max(share.seen, share.taken);
+            while (share.seen < share.count) {
+                long watermark = share.watermarks == null ? readWatermark : share.watermarks[share.seen];
+                if (!lookout.see(share.batch, share.indices[share.seen++], watermark)) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** The first watermark at or past a time that the head will have. The time must not be past {@link #readWatermark}. */
+    public long watermarkReaching(long millis) {
+        for (Share share : shares) {
+            if (share.watermarks != null && share.watermarks[share.count - 1] >= millis) {
+                int found = Arrays.binarySearch(share.watermarks, share.taken, share.count, millis);
+                return share.watermarks[found >= 0 ? found : -1 - found];
+            }
+        }
+        return readWatermark;
+    }
+
+    int partition() {
+        return range.partition();
+    }
+
+    long readOffset() {
+        return readOffset;
+    }
+
+    /** The leader epoch that its next read must name. */
+    int readEpoch() {
+        return readEnds.epochToName();
+    }
+
+    /** Takes the end of a read that began just before its offset, if it has seen nothing else. */
+    void onLookBack(Records records) {
+        if (readEnds.ends().isEmpty() && records.nextOffset() >= readOffset) {
+            readEnds = readEnds.after(records);
+            checkedVisit = 0;
+        }
+    }
+
+    /** What the range had seen that cannot be of the same log as a batch which it would otherwise take. */
+    Optional<LeaderEpochEnd> contradictedBy(InputBatch batch) {
+        return reaches(batch) ? readEnds.contradictedBy(batch.records()) : Optional.empty();
+    }
+
+    /** What must be found in the log again, after this read, before the range may take it. */
+    List<LeaderEpochEnd> toRecheckFor(long fromOffset, Records records) {
+        long visit = records.seal().visit();
+        boolean reached = readOffset >= fromOffset && readOffset <= records.nextOffset();
+        return visit == 0 || visit == checkedVisit || !reached
+                ? List.of()
+                : readEnds().stream().filter(LeaderEpochEnd::hasLastBatch).toList();
+    }
+
+    /** That counts only if the range has read nothing else meanwhile. */
+    void onRechecked(long fromOffset, Records records, List<LeaderEpochEnd> found) {
+        if (found.equals(toRecheckFor(fromOffset, records))) {
+            checkedVisit = records.seal().visit();
+        }
+    }
+
+    private boolean reaches(InputBatch batch) {
+        return readOffset >= batch.fromOffset() && readOffset <= batch.records().nextOffset();
+    }
+
+    /** How far its partition must once have gone. In a joined range, some keys may be ahead of its reads. */
+    long furthestOffset() {
+        long furthest = Math.max(readOffset, readEnds.furthest());
+        if (start != null) {
+            for (SlicePosition lead : start.leads()) {
+                furthest = Math.max(furthest, lead.offset());
+            }
+        }
+        return furthest;
+    }
+
+    /** Until then its offset is only a guess. */
+    boolean hasStarted() {
+        return start != null;
+    }
+
+    boolean isAtStart() {
+        return start != null && readOffset == start.offset() && start.leads().isEmpty();
+    }
+
+    long queuedBytes() {
+        return queuedBytes;
+    }
+
+    /** The memory that it keeps in use. A batch counts in full for each queue that has it. */
+    long heldBytes() {
+        return queuedBytes + (long) shares.size() * BYTES_PER_BATCH;
+    }
+
+    /** The limit that its next read needs, or 0 if that is not known. */
+    int nextRecordBytes() {
+        return nextRecordBytes;
+    }
+
+    /** Until it has seen the end of its partition, it may be. */
+    boolean isBehind() {
+        return readOffset < endOffset || endOffset == UNSEEN;
+    }
+
+    void clear() {
+        shares.clear();
+        queuedBytes = 0;
+    }
+
+    void offer(InputBatch batch) {
+        offer(batch, Records.NO_EPOCH);
+    }
+
+    /**
+     * Takes from a batch what follows on from the records that it has, if anything does.
+     *
+     * @param namedEpoch what the broker checked, at the offset where the read began
+     */
+    void offer(InputBatch batch, int namedEpoch) {
+        Records records = batch.records();
+        endOffset = Math.max(endOffset, records.endOffset());
+        offered = true;
+        watchedEnd = UNSEEN;
+        if (!reaches(batch) || reading == RangeStatus.Reading.TRUNCATED) {
+            return;
+        }
+        boolean checked = batch.fromOffset() == readOffset && namedEpoch == readEpoch();
+        if (!(checked || readEnds.areContinuedBy(records))
+                || contradictedBy(batch).isPresent()
+                || !toRecheckFor(batch.fromOffset(), records).isEmpty()) {
+            return;
+        }
+        checkedVisit = records.seal().visit();
+        reading = RangeStatus.Reading.WELL;
+        problem = "";
+        nextRecordBytes = records.nextRecordBytes();
+        heldBack =
+                batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
+        if (readOffset < records.nextOffset()) {
+            Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
+            readOffset = share.untilOffset;
+            nextRecordBytes = readOffset == records.nextOffset() ? nextRecordBytes : 0;
+            readEnds = readEnds.after(records);
+            idleWatermark = WatermarkRule.NONE;
+            idleProblem = "";
+            if (share.count > 0 || start == null) {
+                shares.add(share);
+                queuedBytes += batch.bytes();
+            }
+        } else if (rule != null && records.count() == 0 && readOffset >= records.endOffset()) {
+            idleWatermark = rule.atEnd(batch.askedMillis(), batch.readJobNanos());
+        }
+    }
+
+    /**
+     * The watermark that would hold if the partition really ends where the last read said, unless that is no gain. A claim is
+     * also made while there is a problem, since only its answer can end that.
+     */
+    Optional<IdleClaim> takeIdleClaim() {
+        long watermark = idleWatermark;
+        idleWatermark = WatermarkRule.NONE;
+        return watermark > readWatermark || !idleProblem.isEmpty()
+                ? Optional.of(new IdleClaim(this, readOffset, watermark))
+                : Optional.empty();
+    }
+
+    boolean isGoingIdle() {
+        return rule != null && rule.isGoingIdle();
+    }
+
+    /** See {@link WatermarkRule#onSlowWrite}. */
+    void onSlowWrite(long jobNanos) {
+        idleWatermark = WatermarkRule.NONE;
+        if (rule != null) {
+            rule.onSlowWrite(jobNanos);
+        }
+    }
+
+    /** See {@link WatermarkRule#onInterruption}. */
+    void onInterruption(long jobNanos) {
+        idleWatermark = WatermarkRule.NONE;
+        if (rule != null) {
+            rule.onInterruption(jobNanos);
+        }
+    }
+
+    void raiseWatermark(long watermark) {
+        readWatermark = Math.max(readWatermark, watermark);
+    }
+
+    private Share shareOf(InputBatch batch) {
+        int[] indices = new int[batch.records().count()];
+        int count = 0;
+        for (int i = 0; i < indices.length; i++) {
+            if (isOwn(batch.hashes()[i], batch.records().offsets()[i])) {
+                indices[count++] = i;
+            }
+        }
+        return new Share(batch, indices, null, count, batch.records().nextOffset());
+    }
+
+    private Share timedShareOf(InputBatch batch, WatermarkRule clock, Checkpoint from) {
+        Records records = batch.records();
+        int[] indices = new int[records.count()];
+        long[] watermarks = new long[indices.length];
+        int count = 0;
+        BitSet raising = new BitSet(0);
+        long untilOffset = records.nextOffset();
+        long deadlineNanos = nanos.getAsLong() + MOST_NANOS_PER_BATCH;
+        for (int i = 0; i < indices.length; i++) {
+            long offset = records.offsets()[i];
+            long after = WatermarkRule.NONE;
+            // An oversized record will be rejected, and tells nothing of the time.
+            boolean whole = !records.isOversized(i);
+            if (offset >= readOffset) {
+                after = whole ? clock.after(records, i) : WatermarkRule.NONE;
+            }
+            if (after == WatermarkRule.HOLD) {
+                untilOffset = offset;
+                retryAtNanos = batch.readNanos() + HELD_RETRY_NANOS;
+                break;
+            }
+            if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
+                watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
+                raising.set(count, after > watermarks[count]);
+                indices[count++] = i;
+            }
+            boolean readsClock = after > readWatermark || i % RECORDS_PER_CLOCK_READING == 0;
+            readWatermark = Math.max(readWatermark, after);
+            if (readsClock && offset >= readOffset && i + 1 < indices.length && nanos.getAsLong() > deadlineNanos) {
+                untilOffset = records.offsets()[i + 1];
+                break;
+            }
+        }
+        readWatermark = Math.max(readWatermark, from.watermarkAt(untilOffset));
+        Share share = new Share(batch, indices, watermarks, count, untilOffset);
+        share.raising.or(raising);
+        return share;
+    }
+
+    private boolean isOwn(int hash, long offset) {
+        return range.slice().contains(hash)
+                && offset >= readOffset
+                && (start == null || offset >= start.offsetOf(hash));
+    }
+}

@@ -1,0 +1,200 @@
+package dev.tidewater.engine.worker.lsm;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.checkpoint.SstName;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+
+/** The runs on one term's disk. It names new ones, and deletes each file when nothing holds it any more. */
+public final class LocalSstFiles {
+    private static final long INDEX_CACHE_SHARE = 4;
+
+    private final Ports ports;
+    private final String instance;
+    private final Term term;
+    private final UploadPace uploadPace;
+    private final DraftDisk disk;
+    private final SstFiles files;
+    private final Map<String, Integer> holds = new HashMap<>();
+    private final Set<String> deleting = new HashSet<>();
+    private final TreeSet<Long> unsettled = new TreeSet<>();
+    private final Set<String> toRewrite = new HashSet<>();
+    private final Set<String> leftovers = new TreeSet<>();
+    private final PriorityQueue<Long> sparedFrom = new PriorityQueue<>();
+    private final long snapshotBytes;
+    private long nextNumber;
+    private boolean detachesSavepoint;
+    private boolean closed;
+
+    public LocalSstFiles(Ports ports, Settings settings, String instance, Term term) {
+        this.ports = ports;
+        this.instance = instance;
+        this.term = term;
+        this.snapshotBytes = settings.snapshotJournalBytes();
+        this.uploadPace = new UploadPace(ports);
+        this.disk = new DraftDisk(ports.disk(), uploadPace::await);
+        this.files =
+                new SstFiles(disk, ports.store(), settings.blockBytes(), settings.cacheBytes() / INDEX_CACHE_SHARE);
+    }
+
+    public UploadPace uploadPace() {
+        return uploadPace;
+    }
+
+    public SstFiles files() {
+        return files;
+    }
+
+    /** No run with a lower number will be added to a lineage or its way back from now on. */
+    public long settledBelow() {
+        return Math.min(firstUnfinished(), sparedFrom.isEmpty() ? Long.MAX_VALUE : sparedFrom.element());
+    }
+
+    long firstUnfinished() {
+        return unsettled.isEmpty() ? nextNumber : unsettled.first();
+    }
+
+    /** Keeps the collector from this term's runs, from a number on that is not settled yet. */
+    void spareFrom(long number) {
+        sparedFrom.add(number);
+    }
+
+    void stopSparing(long number) {
+        sparedFrom.remove(number);
+    }
+
+    boolean isOwnFrom(long number, SstFile run) {
+        return SstName.parse(run.name())
+                .filter(name -> name.writer().equals(term) && name.number() >= number)
+                .isPresent();
+    }
+
+    long snapshotBytes() {
+        return snapshotBytes;
+    }
+
+    /** Keeps a file until it has been released as often as it was held. */
+    public void hold(String name) {
+        holds.merge(name, 1, Integer::sum);
+    }
+
+    public void release(String name) {
+        if (holds.merge(name, -1, Integer::sum) == 0) {
+            holds.remove(name);
+            files.forget(name);
+            if (!closed && deleting.add(name)) {
+                delete(name);
+            }
+        }
+    }
+
+    private void delete(String name) {
+        Tasks.Task<Result.Done> deletion = () -> {
+            disk.delete(name);
+            return Result.Done.DONE;
+        };
+        new Backoff(ports.loop())
+                .<Result.Done>persist(
+                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, deletion, then), _ -> deleting.remove(name));
+    }
+
+    /** Leaves the files to the next term, since one of them may be the last copy of a run. */
+    public void close() {
+        closed = true;
+    }
+
+    /** The runs that the store has lost, and of which this disk has only a part. Each range writes its part as a new run. */
+    public Set<String> toRewrite() {
+        return toRewrite;
+    }
+
+    /** The files of earlier terms that are still kept. Any part of one may be missing or damaged. */
+    public Set<String> leftovers() {
+        return leftovers;
+    }
+
+    /** Whether the disk may have some part of a run, from this term or an earlier one. */
+    public boolean mayHave(String name) {
+        return leftovers.contains(name) || disk.hasWritten(name);
+    }
+
+    /** Writes a piece of a run that is being copied here. It blocks. */
+    public void write(String name, long position, byte[] bytes) throws IOException {
+        disk.write(name, position, bytes, bytes.length);
+    }
+
+    public long refusedWrites() {
+        return disk.refusals();
+    }
+
+    /** From now on a savepoint's runs are rewritten as soon as they are here. Until then they wait for an ordinary merge. */
+    public void detachSavepoint() {
+        detachesSavepoint = true;
+    }
+
+    boolean detachesSavepoint() {
+        return detachesSavepoint;
+    }
+
+    public boolean isHeld(String name) {
+        return holds.containsKey(name);
+    }
+
+    /** A new copy of a file must wait until the old one is gone. */
+    public boolean isBeingDeleted(String name) {
+        return deleting.contains(name);
+    }
+
+    /** Deletes a file that only the calling task knows of. */
+    void discard(String name) throws IOException {
+        files.forget(name);
+        disk.delete(name);
+    }
+
+    /** @see SstDraft#writeLocally */
+    void spill(SstDraft.Recipe recipe, BiConsumer<Optional<List<SstView>>, Runnable> then) {
+        draft(ColumnFamily.ofState(), Tasks.Kind.RECOVERY, new Backoff(ports.loop()), () -> false)
+                .writeLocally(recipe, then);
+    }
+
+    SstDraft draft(Set<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        return draft(instance, families, kind, backoff, wanted);
+    }
+
+    SstDraft draft(String owner, Set<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        long first = nextNumber;
+        unsettled.add(first);
+        Map<ColumnFamily, SstDraft.File> drafts = new EnumMap<>(ColumnFamily.class);
+        for (ColumnFamily family : families) {
+            String name = new SstName(owner, term, nextNumber++).toString();
+            hold(name);
+            drafts.put(family, new SstDraft.File(name, disk.track(name)));
+        }
+        return new SstDraft(ports, kind, drafts, backoff, wanted, () -> {
+            unsettled.remove(first);
+            for (SstDraft.File file : drafts.values()) {
+                disk.untrack(file.name());
+                release(file.name());
+            }
+        });
+    }
+}

@@ -1,0 +1,308 @@
+package dev.tidewater.engine.worker.lsm;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one lineage short: folds what it inherited, takes its snapshots and merges its runs. */
+public final class LsmMaintenance {
+    /** Hears that the lineage has changed, so that the next commit can say so. */
+    public interface Listener {
+        /** Reads now find all commits up to this one in runs. */
+        void onSnapshot(long throughCommit);
+
+        void onLineageChanged();
+    }
+
+    /** The changes of an inherited span, oldest first. */
+    public record Inherited(Slice slice, List<byte[]> sections) {}
+
+    /** A snapshot under way, of the commits after those of the one before it. */
+    private static final class Flush {
+        final long throughCommit;
+        final List<byte[]> sections;
+        final Tasks.Kind kind;
+
+        /** Set once all that remains is to wait for the flushes before it. */
+        @Nullable
+        Runnable finish;
+
+        Flush(long throughCommit, List<byte[]> sections, Tasks.Kind kind) {
+            this.throughCommit = throughCommit;
+            this.sections = sections;
+            this.kind = kind;
+        }
+    }
+
+    private static final int MOST_FLUSHES = 4;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final RangeManifest lineage;
+    private final LocalSstFiles shelf;
+    private final TermCounters tally;
+    private final Listener listener;
+    private final Backoff snapshotBackoff;
+    private final List<Compactor> merges;
+    private final Spills spills;
+
+    /** Oldest first. They join the lineage in this order, in whichever they are uploaded. */
+    private final Deque<Flush> flushes = new ArrayDeque<>();
+
+    private boolean closed;
+
+    /** Set when the lineage may no longer change. A merge reads it from its own thread. */
+    private volatile boolean frozen;
+
+    public LsmMaintenance(
+            Ports ports,
+            Settings settings,
+            RangeManifest lineage,
+            LocalSstFiles shelf,
+            TermCounters tally,
+            Listener listener) {
+        this.ports = ports;
+        this.settings = settings;
+        this.lineage = lineage;
+        this.shelf = shelf;
+        this.tally = tally;
+        this.listener = listener;
+        this.snapshotBackoff = new Backoff(ports.loop());
+        this.spills = new Spills(lineage, shelf, throughCommit -> {
+            ports.witness().saw(CoverageMark.COMMITS_SPILLED);
+            listener.onSnapshot(throughCommit);
+        });
+        this.merges = ColumnFamily.ofState().stream()
+                .map(family -> new Compactor(family, ports.loop(), settings, lineage, shelf, () -> frozen, () -> {
+                    tally.merges++;
+                    listener.onLineageChanged();
+                }))
+                .toList();
+    }
+
+    /** Makes the inherited spans readable, and then replaces them in the lineage. A frozen epoch does only the first. */
+    public void foldInheritance(List<Inherited> spans, Tasks.Kind kind, Runnable onReadable) {
+        if (closed) {
+            return;
+        }
+        shelf.draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
+                .onWritten(runs -> {
+                    if (!closed) {
+                        lineage.inheritanceFolded(runs);
+                        onReadable.run();
+                    }
+                })
+                .onSaved(runs -> {
+                    lineage.inheritanceSaved(runs);
+                    listener.onLineageChanged();
+                })
+                .onFailed(() -> foldInheritance(spans, kind, onReadable))
+                .write(recipeOf(spans));
+    }
+
+    /** Replaces the oldest of the inherited spans with runs, so that they can leave memory before the others come. */
+    public void foldOldestSpans(List<Inherited> spans, Tasks.Kind kind, Runnable then) {
+        if (closed) {
+            return;
+        }
+        List<SstView> written = new ArrayList<>();
+        shelf.draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
+                .onWritten(written::addAll)
+                .onSaved(runs -> {
+                    lineage.oldestSpansSaved(spans.size(), runs);
+                    listener.onLineageChanged();
+                })
+                .finishVia(finish -> {
+                    if (frozen && !closed) {
+                        lineage.oldestSpansFolded(written);
+                    }
+                    finish.run();
+                    then.run();
+                })
+                .onFailed(() -> foldOldestSpans(spans, kind, then))
+                .write(recipeOf(spans));
+    }
+
+    private SstDraft.Recipe recipeOf(List<Inherited> spans) {
+        return (name, family) -> shelf.files()
+                .fold(
+                        name,
+                        family,
+                        lineage.slice(),
+                        spans.stream().flatMap(LsmMaintenance::withinSlice).toList());
+    }
+
+    /** When the oldest change that a snapshot could take was made. */
+    public long oldestChangeNanos() {
+        RangeManifest.Change oldest = lineage.oldestChange();
+        return oldest == null ? Long.MAX_VALUE : oldest.nanos();
+    }
+
+    public boolean isSnapshotting() {
+        return runningSnapshots() > 0;
+    }
+
+    public int runningSnapshots() {
+        return frozen ? 0 : flushes.size();
+    }
+
+    /**
+     * Starts a snapshot of the commits that count, if one is due or wanted early. Returns whether it did.
+     *
+     * @param urgent whether processing will soon wait for it, so that it must not give way to other work on a busy machine
+     */
+    public boolean snapshotIfDue(long countedCommit, boolean early, boolean urgent) {
+        RangeManifest.Change oldest = lineage.oldestChange();
+        if (!flushes.isEmpty()
+                || frozen
+                || lineage.hasInheritedSpans()
+                || oldest == null
+                || oldest.commit() > countedCommit) {
+            return false;
+        }
+        if (!early
+                && lineage.spillCount() == 0
+                && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
+            if (ports.loop().nanos() - oldest.nanos() < settings.snapshotAge().toNanos()) {
+                return false;
+            }
+            ports.witness().saw(CoverageMark.IDLE_RANGE_SNAPSHOT);
+        }
+        return snapshot(0, countedCommit, urgent ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP);
+    }
+
+    /** Starts a snapshot of the commits that have come to count since the running ones began. Returns whether it did. */
+    public boolean overlapSnapshot(long countedCommit) {
+        return isSnapshotting()
+                && flushes.size() < MOST_FLUSHES
+                && snapshot(flushes.getLast().throughCommit, countedCommit, Tasks.Kind.RECOVERY);
+    }
+
+    public int runningSpills() {
+        return spills.writing();
+    }
+
+    /** Lets the pages of the commits that count leave memory as soon as the disk has them. */
+    public void spill(long countedCommit) {
+        spills.start(countedCommit);
+    }
+
+    /** Replaces the lineage's working set, or with no sections drops it. The sections must hold only writes that count. */
+    public void saveWorkingSet(List<byte[]> sections, Runnable ended) {
+        shelf.draft(Set.of(ColumnFamily.WORKING_SET), Tasks.Kind.UPKEEP, new Backoff(ports.loop()), () -> !frozen)
+                .onSaved(runs -> {
+                    runs.forEach(_ -> ports.witness().saw(CoverageMark.WORKING_SET_SAVED));
+                    lineage.workingSetSaved(runs);
+                    listener.onLineageChanged();
+                })
+                .onSettled(ended)
+                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), sections));
+    }
+
+    /** For a working set that cannot be had, or that the store has lost. It is only a copy. */
+    public void dropWorkingSets() {
+        lineage.dropWorkingSets();
+        listener.onLineageChanged();
+    }
+
+    public void mergeIfDue() {
+        if (lineage.layers(ColumnFamily.WORKING_SET).stream()
+                .anyMatch(file -> shelf.toRewrite().contains(file.run().name()))) {
+            dropWorkingSets();
+        }
+        merges.forEach(Compactor::startIfDue);
+    }
+
+    public boolean isFarBehind() {
+        // Asked at every turn of every range, so without a stream.
+        for (Compactor each : merges) {
+            if (each.isFarBehind()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public Optional<String> problem() {
+        return snapshotBackoff
+                .problem()
+                .map(why -> "cannot take a snapshot: " + why)
+                .or(() ->
+                        merges.stream().flatMap(each -> each.problem().stream()).findFirst());
+    }
+
+    /** The lineage stays as it is from now on, because it is about to be handed over. */
+    public void freeze() {
+        frozen = true;
+        lineage.freeze();
+        spills.stop();
+    }
+
+    public void close() {
+        frozen = true;
+        closed = true;
+        spills.stop();
+    }
+
+    private boolean snapshot(long afterCommit, long throughCommit, Tasks.Kind kind) {
+        List<byte[]> sections = lineage.recent().stream()
+                .filter(change -> change.commit() > afterCommit && change.commit() <= throughCommit)
+                .map(RangeManifest.Change::groups)
+                .toList();
+        if (sections.isEmpty()) {
+            return false;
+        }
+        flushes.add(new Flush(throughCommit, sections, kind));
+        write(flushes.getLast());
+        return true;
+    }
+
+    /** A flush that fails keeps its place and is written again, since later ones hold none of its changes. */
+    private void write(Flush flush) {
+        if (frozen) {
+            finishInOrder(flush, () -> {});
+            return;
+        }
+        shelf.draft(ColumnFamily.ofState(), flush.kind, snapshotBackoff, () -> !frozen)
+                .finishVia(finish -> finishInOrder(flush, finish))
+                .onSaved(runs -> {
+                    tally.snapshots++;
+                    lineage.snapshotSaved(runs, flush.throughCommit);
+                    if (!lineage.isLocal()) {
+                        ports.witness().saw(CoverageMark.SNAPSHOT_OVER_REMOTE_RUNS);
+                    }
+                    listener.onSnapshot(flush.throughCommit);
+                    listener.onLineageChanged();
+                })
+                .onFailed(() -> write(flush))
+                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), flush.sections));
+    }
+
+    private void finishInOrder(Flush flush, Runnable finish) {
+        flush.finish = finish;
+        while (!flushes.isEmpty() && flushes.getFirst().finish != null) {
+            Objects.requireNonNull(flushes.removeFirst().finish).run();
+        }
+    }
+
+    /** A joined range may have newer runs for the rest of a span's keys, so each span keeps strictly to its own slice. */
+    static Stream<byte[]> withinSlice(Inherited span) {
+        return span.sections().stream().map(section -> Groups.within(span.slice(), section));
+    }
+}

@@ -1,0 +1,380 @@
+package dev.tidewater.engine.worker.lsm;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.checkpoint.WayBack;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one epoch's committed state is. From the top: its own recent commits, the spans that it inherited, and runs.
+ *
+ * <p>Recent commits are kept as the very sections that went into the journal. A snapshot folds them into a run away
+ * from the loop, and a new owner is sent them as they are, so neither has to walk the cache. Inherited spans become a
+ * run before any snapshot is taken, so spans never lie beneath runs.
+ */
+public final class RangeManifest {
+    /**
+     * One commit's changes to this epoch.
+     *
+     * @param journalBytes how much the term had journaled before that commit
+     */
+    public record Change(long commit, long seekOffset, long journalBytes, long nanos, byte[] groups) {}
+
+    private record Spill(List<SstView> runs, long throughCommit) {}
+
+    private final Epoch epoch;
+    private final Slice slice;
+    private final Admission admission;
+    private final LocalSstFiles shelf;
+    private final WayBackKeeper wayBack;
+    private final Deque<Change> recent = new ArrayDeque<>();
+    private long recentBytes;
+    private List<Span> inherited;
+    private List<SstView> layers = List.of();
+
+    /** The inherited spans as local runs that the store does not have yet; null until they have been folded. */
+    private @Nullable List<SstView> folded;
+
+    /** Of a frozen epoch, which saves nothing: the oldest inherited spans as local runs, while the others have yet to be folded. */
+    private List<SstView> foldedFirst = List.of();
+
+    /** Some of the recent commits as local runs, newest first. The oldest may repeat what a snapshot has. */
+    private final Deque<Spill> spills = new ArrayDeque<>();
+
+    private List<SstView> readable = List.of();
+    private List<SstView> readableState = List.of();
+    private List<List<SstView>> byFamily = List.of();
+
+    /** While a working set is being saved: the layers that have been added since that began, and will lie above it. */
+    private @Nullable List<SstView> aboveNextWorkingSet;
+
+    private boolean wantsWorkingSet;
+    private boolean goesBack;
+
+    public RangeManifest(Checkpoint start, Admission admission, LocalSstFiles shelf) {
+        this.epoch = start.epoch();
+        this.slice = start.range().slice();
+        this.admission = admission;
+        this.shelf = shelf;
+        this.inherited = start.spans();
+        this.wayBack = new WayBackKeeper(start, shelf, admission.journalId());
+        update(inherited.isEmpty() ? List.of() : null, start.layers());
+    }
+
+    public Slice slice() {
+        return slice;
+    }
+
+    /** The runs that are in the store, newest first. */
+    public List<SstView> layers() {
+        return layers;
+    }
+
+    public List<SstView> layers(ColumnFamily family) {
+        return byFamily.get(family.ordinal());
+    }
+
+    /** The layers of entries that are newer than some key's working set. None, if no working set is saved. */
+    public List<SstView> entriesAboveWorkingSet() {
+        List<SstView> files = layers(ColumnFamily.WORKING_SET);
+        return files.isEmpty()
+                ? List.of()
+                : layers.subList(0, layers.indexOf(files.getLast())).stream()
+                        .filter(layer -> layer.run().family() == ColumnFamily.ENTRIES
+                                && files.stream().anyMatch(file -> isAbove(layer, file)))
+                        .toList();
+    }
+
+    /** Fixes the place of the next working set: above all that the lineage has now. */
+    public void reserveWorkingSet() {
+        aboveNextWorkingSet = new ArrayList<>();
+        wantsWorkingSet = false;
+    }
+
+    /** Whether its working set was dropped only to let a merge pass. */
+    public boolean wantsWorkingSet() {
+        return wantsWorkingSet;
+    }
+
+    void renewWorkingSet() {
+        dropWorkingSets();
+        wantsWorkingSet = true;
+    }
+
+    public void releaseWorkingSet() {
+        aboveNextWorkingSet = null;
+    }
+
+    /**
+     * Whether a layer of entries may be merged with the next newer one. A working set must stay between the entries that it
+     * stands for and those that change it. Otherwise a merge could drop a deletion, and the working set bring the cell back.
+     */
+    boolean mayMergeWithNewer(SstView older) {
+        int index = layers.indexOf(older) - 1;
+        while (index >= 0 && layers.get(index).run().family() == ColumnFamily.VALUES) {
+            index--;
+        }
+        return index >= 0
+                && layers.get(index).run().family() == ColumnFamily.ENTRIES
+                && !isAboveNextWorkingSet(layers.get(index));
+    }
+
+    public List<Span> spans() {
+        if (recent.isEmpty()) {
+            return inherited;
+        }
+        return Stream.concat(inherited.stream(), Stream.of(spanOf(recent.getFirst(), recent.getLast())))
+                .toList();
+    }
+
+    private Span spanOf(Change first, Change last) {
+        return new Span(
+                admission.term(), epoch, slice, admission.journal(), first.seekOffset(), first.commit(), last.commit());
+    }
+
+    /** Gives a checkpoint of this epoch's latest commit its lineage. */
+    public Checkpoint describe(Checkpoint position) {
+        Checkpoint checkpoint = position.withLineage(layers, spans(), wayBack.find(layers));
+        return goesBack ? checkpoint.goneBack() : checkpoint;
+    }
+
+    /** A leader's store has the runs of one of this epoch's checkpoints. Returns whether that shortens the way back. */
+    public boolean onSeen(Checkpoint checkpoint) {
+        return !goesBack && wayBack.onSeen(checkpoint, layers);
+    }
+
+    /** Those of these runs that it needs, and that the disk does not have. */
+    public List<SstFile> lackedOf(List<SstFile> lost) {
+        return readableState.stream()
+                .filter(layer -> lost.contains(layer.run()) && !shelf.files().isLocal(layer))
+                .map(SstView::run)
+                .toList();
+    }
+
+    /** Whether it lacks one of these runs, and has a way back that needs none of them. */
+    public boolean needsWayBack(List<SstFile> lost) {
+        return !lackedOf(lost).isEmpty()
+                && wayBack.find(layers)
+                        .filter(way -> way.seenLayers(layers).stream()
+                                .map(SstView::run)
+                                .noneMatch(lost::contains))
+                        .isPresent();
+    }
+
+    public List<Span> spansOfWayBack() {
+        return wayBack.find(layers).map(WayBack::spans).orElse(List.of());
+    }
+
+    /** Whether to describe it by its way back. Its newer runs are then no roots, so the term must end. */
+    public void goBack(boolean wanted) {
+        goesBack = wanted;
+    }
+
+    void freeze() {
+        wayBack.freeze();
+    }
+
+    /** Whether {@link #readableLayers} hold everything but this epoch's recent commits. */
+    public boolean isReadable() {
+        return folded != null;
+    }
+
+    public List<SstView> readableLayers() {
+        return readable;
+    }
+
+    /** The same without the working sets, which are only copies. */
+    public List<SstView> readableState() {
+        return readableState;
+    }
+
+    public boolean isLocal() {
+        return isReadable() && readable.stream().allMatch(shelf.files()::isLocal);
+    }
+
+    public long bytes() {
+        return recentBytes
+                + (folded == null ? layers : stack(folded, layers))
+                        .stream().mapToLong(SstView::bytes).sum();
+    }
+
+    public void add(Change change) {
+        recent.add(change);
+        recentBytes += change.groups().length;
+    }
+
+    /** Oldest first. */
+    public Collection<Change> recent() {
+        return Collections.unmodifiableCollection(recent);
+    }
+
+    public long recentBytes() {
+        return recentBytes;
+    }
+
+    public void close() {
+        freeze();
+        spills.clear();
+        update(null, List.of());
+        releaseFoldedFirst();
+    }
+
+    @Nullable
+    Change oldestChange() {
+        return recent.peekFirst();
+    }
+
+    public boolean hasInheritedSpans() {
+        return !inherited.isEmpty();
+    }
+
+    void oldestSpansSaved(int count, List<SstView> runs) {
+        wayBack.beforeChange(layers, inherited.subList(0, count));
+        inherited = List.copyOf(inherited.subList(count, inherited.size()));
+        update(null, stack(runs, layers));
+    }
+
+    void oldestSpansFolded(List<SstView> runs) {
+        runs.forEach(layer -> shelf.hold(layer.run().name()));
+        foldedFirst = stack(runs, foldedFirst);
+    }
+
+    private void releaseFoldedFirst() {
+        foldedFirst.forEach(layer -> shelf.release(layer.run().name()));
+        foldedFirst = List.of();
+    }
+
+    void inheritanceFolded(List<SstView> runs) {
+        update(stack(runs, foldedFirst), layers);
+    }
+
+    void inheritanceSaved(List<SstView> runs) {
+        wayBack.beforeChange(layers, inherited);
+        inherited = List.of();
+        update(List.of(), stack(runs, layers));
+    }
+
+    int spillCount() {
+        return spills.size();
+    }
+
+    /** No store has these, so a read must hold them until it ends. */
+    public List<SstView> spilledRuns() {
+        return spills.isEmpty()
+                ? List.of()
+                : spills.stream().flatMap(spill -> spill.runs().stream()).toList();
+    }
+
+    void spilled(List<SstView> runs, long throughCommit) {
+        spills.addFirst(new Spill(runs, throughCommit));
+        update(folded, layers);
+    }
+
+    void snapshotSaved(List<SstView> runs, long throughCommit) {
+        spills.removeIf(spill -> spill.throughCommit() <= throughCommit);
+        List<Change> saved = new ArrayList<>();
+        while (!recent.isEmpty() && recent.getFirst().commit() <= throughCommit) {
+            saved.add(recent.removeFirst());
+        }
+        if (!saved.isEmpty()) {
+            long bytes =
+                    saved.stream().mapToLong(change -> change.groups().length).sum();
+            recentBytes -= bytes;
+            wayBack.beforeSnapshot(layers, spanOf(saved.getFirst(), saved.getLast()), bytes);
+        }
+        if (aboveNextWorkingSet != null) {
+            aboveNextWorkingSet.addAll(runs);
+        }
+        update(folded, stack(runs, layers));
+    }
+
+    void dropWorkingSets() {
+        update(
+                folded,
+                layers.stream()
+                        .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
+                        .toList());
+    }
+
+    void workingSetSaved(List<SstView> runs) {
+        List<SstView> newer = Objects.requireNonNull(aboveNextWorkingSet);
+        List<SstView> all = new ArrayList<>(layers);
+        all.removeAll(layers(ColumnFamily.WORKING_SET));
+        int index = all.size();
+        while (index > 0
+                && !(all.get(index - 1).run().family() == ColumnFamily.ENTRIES && newer.contains(all.get(index - 1)))) {
+            index--;
+        }
+        all.addAll(index, runs);
+        update(folded, List.copyOf(all));
+    }
+
+    /** Whether some layers of one family are the oldest that hold any of their cells. */
+    boolean hasNothingBeneath(List<SstView> inputs) {
+        SstView oldest = inputs.getLast();
+        ColumnFamily family = oldest.run().family();
+        if (family == ColumnFamily.ENTRIES && isAboveNextWorkingSet(oldest)) {
+            return false;
+        }
+        return layers.subList(layers.indexOf(oldest) + 1, layers.size()).stream()
+                .map(layer -> layer.run().family())
+                .noneMatch(beneath ->
+                        beneath == family || (family == ColumnFamily.ENTRIES && beneath == ColumnFamily.WORKING_SET));
+    }
+
+    void mergeSaved(List<SstView> inputs, List<SstView> runs) {
+        wayBack.beforeChange(layers, List.of());
+        // A lost run is rewritten wherever it lies.
+        if (aboveNextWorkingSet != null && aboveNextWorkingSet.removeAll(inputs)) {
+            aboveNextWorkingSet.addAll(runs);
+        }
+        // Only the other family's layers can lie between the inputs.
+        List<SstView> merged = new ArrayList<>(layers);
+        merged.addAll(merged.indexOf(inputs.getFirst()), runs);
+        merged.removeAll(inputs);
+        update(folded, List.copyOf(merged));
+    }
+
+    private void update(@Nullable List<SstView> newFolded, List<SstView> newLayers) {
+        List<SstView> before = readable;
+        folded = newFolded;
+        layers = newLayers;
+        byFamily = Stream.of(ColumnFamily.values())
+                .map(family -> newLayers.stream()
+                        .filter(layer -> layer.run().family() == family)
+                        .toList())
+                .toList();
+        readable = stack(spilledRuns(), newFolded == null ? newLayers : stack(newFolded, newLayers));
+        readableState = readable.stream()
+                .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
+                .toList();
+        readable.forEach(layer -> shelf.hold(layer.run().name()));
+        before.forEach(layer -> shelf.release(layer.run().name()));
+    }
+
+    private boolean isAboveNextWorkingSet(SstView layer) {
+        return aboveNextWorkingSet != null && aboveNextWorkingSet.contains(layer);
+    }
+
+    private boolean isAbove(SstView layer, SstView other) {
+        return layer.slice().overlaps(other.slice()) && layers.indexOf(layer) < layers.indexOf(other);
+    }
+
+    private static List<SstView> stack(List<SstView> newer, List<SstView> older) {
+        return Stream.concat(newer.stream(), older.stream()).toList();
+    }
+}

@@ -1,0 +1,183 @@
+package dev.tidewater.engine.worker.lsm;
+
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Runs in the making, at most one of each family: written to the disk, uploaded, and only then fit for a lineage, which
+ * takes all or none. A run with no cells is no file.
+ */
+final class SstDraft {
+    /** Writes one file, away from the loop. */
+    interface Recipe {
+        Optional<SstFile> write(String name, ColumnFamily family) throws IOException;
+    }
+
+    record File(String name, DraftDisk.Checked content) {}
+
+    private final Ports ports;
+    private final Tasks.Kind kind;
+    private final Map<ColumnFamily, File> files;
+    private final Backoff backoff;
+    private final BooleanSupplier wanted;
+    private Runnable settle;
+    private Consumer<List<SstView>> onWritten = _ -> {};
+    private Consumer<List<SstView>> onSaved = _ -> {};
+    private Runnable onFailed = () -> {};
+    private Consumer<Runnable> turn = Runnable::run;
+    private int uploading;
+    private Optional<String> damage = Optional.empty();
+
+    SstDraft(
+            Ports ports,
+            Tasks.Kind kind,
+            Map<ColumnFamily, File> files,
+            Backoff backoff,
+            BooleanSupplier wanted,
+            Runnable settle) {
+        this.ports = ports;
+        this.kind = kind;
+        this.files = files;
+        this.backoff = backoff;
+        this.wanted = wanted;
+        this.settle = settle;
+    }
+
+    SstDraft onWritten(Consumer<List<SstView>> action) {
+        onWritten = action;
+        return this;
+    }
+
+    /** Runs only if the run is still wanted. */
+    SstDraft onSaved(Consumer<List<SstView>> action) {
+        onSaved = action;
+        return this;
+    }
+
+    /** Hands over the last step, which makes the runs saved, to be taken later. The draft is not settled until then. */
+    SstDraft finishVia(Consumer<Runnable> queue) {
+        turn = queue;
+        return this;
+    }
+
+    /** Runs after a pause, if the run has to be made again from the start. */
+    SstDraft onFailed(Runnable action) {
+        onFailed = action;
+        return this;
+    }
+
+    /** Runs however it ends. */
+    SstDraft onSettled(Runnable action) {
+        Runnable before = settle;
+        settle = () -> {
+            before.run();
+            action.run();
+        };
+        return this;
+    }
+
+    void write(Recipe recipe) {
+        ports.tasks().submit(kind, () -> writeAll(recipe), result -> {
+            switch (result) {
+                case Result.Ok<List<SstView>>(List<SstView> layers) -> {
+                    onWritten.accept(layers);
+                    upload(layers);
+                }
+                case Result.Failed<List<SstView>> failed -> fail(failed.detail());
+            }
+        });
+    }
+
+    /** Only writes. The action is given the runs, unless that failed, and what settles the draft. */
+    void writeLocally(Recipe recipe, BiConsumer<Optional<List<SstView>>, Runnable> then) {
+        ports.tasks()
+                .submit(
+                        kind,
+                        () -> writeAll(recipe),
+                        result -> then.accept(
+                                result instanceof Result.Ok<List<SstView>>(List<SstView> layers)
+                                        ? Optional.of(layers)
+                                        : Optional.empty(),
+                                settle));
+    }
+
+    private List<SstView> writeAll(Recipe recipe) throws IOException {
+        List<SstView> layers = new ArrayList<>();
+        for (Map.Entry<ColumnFamily, File> file : files.entrySet()) {
+            recipe.write(file.getValue().name(), file.getKey())
+                    .ifPresent(run -> layers.add(new SstView(run, run.slice())));
+        }
+        return layers;
+    }
+
+    /** Side by side, since processing may be waiting for them. One that fails for good fails all, once the others have ended. */
+    private void upload(List<SstView> layers) {
+        uploading = layers.size();
+        if (layers.isEmpty()) {
+            finish(layers);
+        }
+        for (SstView layer : layers) {
+            upload(layer.run(), () -> {
+                if (--uploading == 0) {
+                    damage.ifPresentOrElse(this::fail, () -> finish(layers));
+                }
+            });
+        }
+    }
+
+    private void upload(SstFile run, Runnable ended) {
+        if (!wanted.getAsBoolean()) {
+            ended.run();
+            return;
+        }
+        DraftDisk.Checked file = Objects.requireNonNull(files.get(run.family())).content();
+        Tasks.Task<Result.Done> upload = () -> {
+            ports.store().upload(run.name(), file, run.size());
+            return Result.Done.DONE;
+        };
+        ports.tasks().submit(kind, upload, result -> {
+            switch (result) {
+                case Result.Ok<Result.Done> _ -> ended.run();
+                case Result.Failed<Result.Done> failed
+                when file.isDamaged() -> {
+                    ports.witness().saw(CoverageMark.RUN_DAMAGED_BEFORE_UPLOAD);
+                    damage = Optional.of(failed.detail());
+                    ended.run();
+                }
+                case Result.Failed<Result.Done> failed -> backoff.retry(failed.detail(), () -> upload(run, ended));
+            }
+        });
+    }
+
+    private void finish(List<SstView> layers) {
+        turn.accept(() -> {
+            if (wanted.getAsBoolean()) {
+                backoff.succeeded();
+                onSaved.accept(layers);
+            } else {
+                ports.witness().saw(CoverageMark.RUN_ABANDONED);
+            }
+            settle.run();
+        });
+    }
+
+    private void fail(String why) {
+        settle.run();
+        backoff.retry(why, onFailed);
+    }
+}

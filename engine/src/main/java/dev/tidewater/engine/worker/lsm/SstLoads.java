@@ -1,0 +1,105 @@
+package dev.tidewater.engine.worker.lsm;
+
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads pages from runs away from the loop. Local reads are so short that they cross between threads in batches. Only a
+ * read that turns out to need the store joins the queue for it.
+ */
+public final class SstLoads {
+    /** Small, because a batch's reads follow one another, and a disk needs many at once to be quick. */
+    private static final int BATCH = 8;
+
+    /** A load whose key lies this near that of the one before is likely to share its blocks, and does not count as a read. */
+    private static final int NEAR_BYTES = 8 << 10;
+
+    private static final int MAX_LOADS_PER_BATCH = 64;
+
+    private record Load(List<SstView> layers, int hash, PageQuery query, Consumer<Result<List<Page>>> then) {}
+
+    private final Ports ports;
+    private final SstFiles files;
+    private List<Load> gathered = new ArrayList<>();
+    private int gatheredReads;
+    private int waitingForStore;
+
+    public SstLoads(Ports ports, SstFiles files) {
+        this.ports = ports;
+        this.files = files;
+    }
+
+    public void read(List<SstView> layers, PageQuery query, Consumer<Result<List<Page>>> then) {
+        Load load = new Load(layers, Keys.hash(query.key()), query, then);
+        gatheredReads += gathered.isEmpty() || !areNear(gathered.getLast(), load) ? 1 : 0;
+        gathered.add(load);
+        if (gatheredReads == BATCH || gathered.size() == MAX_LOADS_PER_BATCH) {
+            flush();
+        } else if (gathered.size() == 1) {
+            ports.loop().schedule(0, this::flush);
+        }
+    }
+
+    public int waitingForStore() {
+        return waitingForStore;
+    }
+
+    private static boolean areNear(Load before, Load load) {
+        if (!load.layers().equals(before.layers())) {
+            return false;
+        }
+        double bytesPerHash = 0;
+        for (SstView layer : load.layers()) {
+            bytesPerHash += (double) layer.run().size() / layer.run().slice().width();
+        }
+        return bytesPerHash * Math.abs(load.hash() - before.hash()) < NEAR_BYTES;
+    }
+
+    private void flush() {
+        List<Load> loads = gathered;
+        if (loads.isEmpty()) {
+            return;
+        }
+        gathered = new ArrayList<>();
+        gatheredReads = 0;
+        ports.tasks().submit(Tasks.Kind.LOCAL_READ, () -> readNearby(loads), results -> {
+            for (int i = 0; i < loads.size(); i++) {
+                Load load = loads.get(i);
+                if (results instanceof Result.Ok<List<List<Page>>>(List<List<Page>> pages)
+                        && !pages.get(i).isEmpty()) {
+                    load.then().accept(Result.ok(pages.get(i)));
+                } else {
+                    readAnywhere(load);
+                }
+            }
+        });
+    }
+
+    /** A read that fails is made again by itself, so that its failure is its own. */
+    private void readAnywhere(Load load) {
+        waitingForStore++;
+        ports.tasks().submit(Tasks.Kind.REMOTE_READ, () -> files.load(load.layers(), load.query(), false), result -> {
+            waitingForStore--;
+            load.then().accept(result);
+        });
+    }
+
+    private List<List<Page>> readNearby(List<Load> loads) throws IOException {
+        List<List<Page>> pages = new ArrayList<>();
+        SstFiles.LoadBatch batch = files.newBatch();
+        for (Load load : loads) {
+            pages.add(batch.load(load.layers(), load.query()));
+        }
+        return pages;
+    }
+}

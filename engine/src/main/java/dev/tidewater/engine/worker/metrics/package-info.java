@@ -1,0 +1,4 @@
+/**
+ * What a worker measures of itself, for operators and its log.
+ */
+package dev.tidewater.engine.worker.metrics;

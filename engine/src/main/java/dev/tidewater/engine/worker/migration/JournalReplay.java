@@ -1,0 +1,156 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.journal.CommitSequence;
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.journal.JournalRecord.Commit;
+import dev.tidewater.engine.journal.LogScan;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.checkpoint.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads spans from other terms' journals. Those of one term that are asked for together share one pass. */
+public final class JournalReplay {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
+
+    /** @param account is charged for the sections, and can make the pass wait */
+    private record Want(
+            Span span,
+            SpanBudget.@Nullable Account account,
+            List<byte[]> sections,
+            Consumer<List<byte[]>> then,
+            Runnable ifGone) {
+        void add(byte[] section) {
+            sections.add(section);
+            if (account != null) {
+                account.add(section);
+            }
+        }
+
+        boolean isGivenUp() {
+            return account != null && !account.isOpen();
+        }
+
+        boolean mayGrow() {
+            return account == null || account.mayGrow();
+        }
+    }
+
+    private final Ports ports;
+    private final Topics topics;
+    private final TopicId journalId;
+    private final Map<Term, List<Want>> gathering = new HashMap<>();
+
+    public JournalReplay(Ports ports, Topics topics, TopicId journalId) {
+        this.journalId = journalId;
+        this.ports = ports;
+        this.topics = topics;
+    }
+
+    /** Answers with the span's sections, oldest first; or never, if the span is garbage and the asker out of date. */
+    public void read(Span span, Consumer<List<byte[]>> then) {
+        read(span, null, then, () -> {});
+    }
+
+    /** The same, within a budget. Once the account is closed, there may be no answer. It says if the span has been trimmed. */
+    void read(Span span, SpanBudget.@Nullable Account account, Consumer<List<byte[]>> then, Runnable ifGone) {
+        gathering
+                .computeIfAbsent(span.term(), term -> {
+                    ports.loop().schedule(0, () -> scan(Objects.requireNonNull(gathering.remove(term))));
+                    return new ArrayList<>();
+                })
+                .add(new Want(span, account, new ArrayList<>(), then, ifGone));
+    }
+
+    /** Runs an action only if the journal answers, and has not been trimmed past any of these spans. */
+    public void ifKept(List<Span> spans, Runnable action) {
+        if (spans.isEmpty()) {
+            action.run();
+            return;
+        }
+        int index = spans.getFirst().journal();
+        ports.log().extent(new Partition(topics.journal(), index, journalId), result -> {
+            if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)
+                    && spans.stream()
+                            .allMatch(span -> span.journal() != index || span.seekOffset() >= extent.start())) {
+                ifKept(spans.stream().filter(span -> span.journal() != index).toList(), action);
+            }
+        });
+    }
+
+    private void scan(List<Want> wants) {
+        wants.sort(Comparator.comparingLong(want -> want.span().firstCommit()));
+        Span first = wants.getFirst().span();
+        CommitSequence commits = new CommitSequence(first.term(), first.firstCommit(), ports.witness());
+        Partition journal = new Partition(topics.journal(), first.journal(), journalId);
+        goOn(wants, journal, first.seekOffset(), new LogScan.Visitor<>() {
+            @Override
+            public boolean onRecord(long offset, JournalRecord record) {
+                wants.removeIf(Want::isGivenUp);
+                commits.accept(record).ifPresent(commit -> wants.removeIf(want -> take(want, commit)));
+                return !wants.isEmpty();
+            }
+
+            @Override
+            public boolean onProgress(long nextOffset, long endOffset) {
+                if (wants.stream().anyMatch(Want::mayGrow)) {
+                    return true;
+                }
+                goOn(wants, journal, nextOffset, this);
+                return false;
+            }
+
+            @Override
+            public void onTrimmed() {
+                // Only the span that the scan began with is known to be gone. The others start again.
+                for (Want want : wants) {
+                    if (want.span().equals(first)) {
+                        LOG.info("Gave up reading {} from {}, which has been trimmed", first, journal);
+                        want.ifGone().run();
+                    } else {
+                        read(want.span(), want.account(), want.then(), want.ifGone());
+                    }
+                }
+            }
+        });
+    }
+
+    /** Starts reading once the budget lets one of the spans grow. */
+    private void goOn(List<Want> wants, Partition journal, long offset, LogScan.Visitor<JournalRecord> visitor) {
+        wants.removeIf(Want::isGivenUp);
+        if (wants.stream().anyMatch(Want::mayGrow)) {
+            LogScan.start(ports, journal, JournalRecord.FORMAT, offset, visitor);
+        } else if (!wants.isEmpty()) {
+            Objects.requireNonNull(wants.getFirst().account())
+                    .afterNextClosing(() -> goOn(wants, journal, offset, visitor));
+        }
+    }
+
+    /** Returns whether the span is complete. */
+    private static boolean take(Want want, Commit commit) {
+        if (commit.number() >= want.span().firstCommit()) {
+            commit.sections().stream()
+                    .filter(section -> section.epoch().equals(want.span().epoch()))
+                    .forEach(section -> want.add(section.groups()));
+        }
+        boolean complete = commit.number() == want.span().lastCommit();
+        if (complete) {
+            want.then().accept(want.sections());
+        }
+        return complete;
+    }
+}

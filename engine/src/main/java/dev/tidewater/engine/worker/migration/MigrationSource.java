@@ -1,0 +1,164 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.cell.PackedKey;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.LoadedPages;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The old owner's side of a move. It keeps no record of what has been sent: the new owner knows what has arrived. */
+public final class MigrationSource {
+    /** How much of a key goes to its new owner unasked: with the page that is first asked for, or in the working set. */
+    private static final int WORKING_SET_BYTES_PER_KEY = 3072;
+
+    /** An answer takes no more pages once it has this much. The new owner asks again for those that it left out. */
+    private static final int MAX_ANSWER_BYTES = 4 << 20;
+
+    private static final int LARGEST_PIECE_BYTES = 16 << 20;
+
+    private final TermContext facilities;
+    private final Function<Epoch, Optional<RangeState>> closedEpochs;
+
+    /** @param closedEpochs finds an epoch only once its release counts, so that nothing uncommitted leaves */
+    public MigrationSource(TermContext facilities, Function<Epoch, Optional<RangeState>> closedEpochs) {
+        this.facilities = facilities;
+        this.closedEpochs = closedEpochs;
+    }
+
+    public void serve(Request.OfSource request, Consumer<Response> reply) {
+        MigrationThrottle pacer = facilities.pacer();
+        switch (request) {
+            case Request.Fetch fetch ->
+                with(
+                        fetch.epoch(),
+                        reply,
+                        state -> fetch(
+                                state.cache(),
+                                fetch.touches(),
+                                state.openFetches().add(reply)));
+            case Request.ReadSpan read ->
+                pacer.answer(
+                        MigrationThrottle.SPANS,
+                        pacer.usualBytes(),
+                        () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
+            case Request.ReadWorkingSet read ->
+                pacer.answer(
+                        MigrationThrottle.WORKING_SET,
+                        pacer.usualBytes(),
+                        () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
+            case Request.ReadRun read
+            when !canGive(read) ->
+                reply.accept(
+                        new Response.Declined("no copy of " + read.layer().run().name()));
+            case Request.ReadRun read ->
+                pacer.answer(MigrationThrottle.RUNS, read.length(), () -> readRun(read, reply));
+        }
+    }
+
+    private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {
+        closedEpochs
+                .apply(epoch)
+                .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
+    }
+
+    private static void fetch(RangeCache cache, List<Request.Touch> touches, Consumer<Response> reply) {
+        TreeMap<Integer, PackedKey> answers = new TreeMap<>();
+        long[] bytes = {0};
+        for (int i = 0; i < touches.size(); i++) {
+            int index = i;
+            answer(cache, touches.get(i), LoadedPages.NONE, () -> bytes[0] < MAX_ANSWER_BYTES, pages -> {
+                bytes[0] += pages.pages().length;
+                answers.put(index, pages);
+                if (answers.size() == touches.size()) {
+                    reply.accept(new Response.Pages(List.copyOf(answers.values())));
+                }
+            });
+        }
+    }
+
+    private static void answer(
+            RangeCache cache,
+            Request.Touch touch,
+            LoadedPages loaded,
+            BooleanSupplier hasRoom,
+            Consumer<PackedKey> then) {
+        PageQuery query = touch.query();
+        CachedKey key = cache.key(query.key());
+        if (!hasRoom.getAsBoolean()) {
+            then.accept(PackedKey.of(query.key(), List.of()));
+        } else if (cache.knows(key, loaded, query)) {
+            int extraBytes = touch.first() ? WORKING_SET_BYTES_PER_KEY : 0;
+            then.accept(PackedKey.of(query.key(), cache.answer(key, loaded, query, extraBytes)));
+        } else {
+            cache.load(key, query, false, pages -> answer(cache, touch, pages, hasRoom, then));
+        }
+    }
+
+    private Response sections(RangeState state, Request.ReadSpan read) {
+        // A range that has gone back also needs commits that are in this epoch's runs by now.
+        if (state.lineage().recent().stream()
+                .noneMatch(change -> change.commit() <= read.span().firstCommit())) {
+            return new Response.Declined("those commits have been flushed");
+        }
+        List<byte[]> sections = new ArrayList<>();
+        long bytes = 0;
+        for (RangeManifest.Change change : state.lineage().recent()) {
+            if (change.commit() >= read.fromCommit()) {
+                if (bytes >= facilities.settings().transferChunkBytes()) {
+                    return new Response.Sections(sections, change.commit());
+                }
+                sections.add(Groups.within(read.span().slice(), change.groups()));
+                bytes += change.groups().length;
+            }
+        }
+        return new Response.Sections(sections, Long.MAX_VALUE);
+    }
+
+    private Response workingSet(RangeState state, Request.ReadWorkingSet read) {
+        List<PackedKey> keys = new ArrayList<>();
+        int next = state.cache()
+                .exportWorkingSet(
+                        read.slice(),
+                        Math.max(0, read.position()),
+                        facilities.settings().transferChunkBytes(),
+                        _ -> WORKING_SET_BYTES_PER_KEY,
+                        true,
+                        keys);
+        return new Response.WorkingSet(keys, next);
+    }
+
+    private boolean canGive(Request.ReadRun read) {
+        return read.position() >= 0
+                && read.length() >= 0
+                && read.length() <= LARGEST_PIECE_BYTES
+                && facilities.shelf().files().isLocal(read.layer());
+    }
+
+    private void readRun(Request.ReadRun read, Consumer<Response> reply) {
+        Ports ports = facilities.ports();
+        ports.tasks()
+                .submit(
+                        Tasks.Kind.UPKEEP,
+                        () -> ports.disk().read(read.layer().run().name(), read.position(), read.length()),
+                        result -> reply.accept(
+                                switch (result) {
+                                    case Result.Ok<byte[]>(byte[] bytes) -> new Response.Bytes(bytes);
+                                    case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
+                                }));
+    }
+}

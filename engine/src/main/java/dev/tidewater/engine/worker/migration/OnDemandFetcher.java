@@ -1,0 +1,90 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.storage.cell.Page;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Pulls the pages that events are waiting for from the old owner. The misses of one turn of the loop go together. */
+final class OnDemandFetcher {
+    private static final int MOST_QUERIES = 128;
+    private static final int MOST_WANTED_BYTES = 8 << 20;
+
+    private record Want(Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {}
+
+    private static final class Batch {
+        final List<Want> wants = new ArrayList<>();
+        long wantedBytes;
+    }
+
+    private final TermContext facilities;
+    private final PreviousOwners sources;
+    private final Map<Source, Batch> gathering = new LinkedHashMap<>();
+    private final Set<Batch> inFlight = new LinkedHashSet<>();
+
+    OnDemandFetcher(TermContext facilities, PreviousOwners sources) {
+        this.facilities = facilities;
+        this.sources = sources;
+    }
+
+    void fetch(Source source, Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {
+        facilities.tally().firstTouchFetches++;
+        Batch batch = gathering.get(source);
+        if (batch == null) {
+            batch = new Batch();
+            gathering.put(source, batch);
+            facilities.ports().loop().schedule(0, () -> send(source));
+        }
+        batch.wants.add(new Want(touch, then, orElse));
+        batch.wantedBytes += Math.max(touch.query().wantedBytes(), touch.query().aheadBytes());
+        if (batch.wants.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
+            send(source);
+        }
+    }
+
+    /** Stops waiting for answers, because this disk has the pages by now. */
+    void giveUp() {
+        List<Batch> late = List.copyOf(inFlight);
+        inFlight.clear();
+        late.forEach(batch -> batch.wants.forEach(want -> want.orElse().run()));
+    }
+
+    private void send(Source source) {
+        Batch batch = gathering.remove(source);
+        if (batch == null) {
+            return;
+        }
+        List<Want> wants = batch.wants;
+        Request.Fetch request = new Request.Fetch(
+                source.epoch(), wants.stream().map(Want::touch).toList());
+        inFlight.add(batch);
+        sources.askUrgently(source, request, Response.Pages.class, answer -> {
+            if (!inFlight.remove(batch)) {
+                return;
+            }
+            if (answer.isPresent() && answer.get().packedKeys().size() == wants.size()) {
+                for (int i = 0; i < wants.size(); i++) {
+                    List<Page> pages = answer.get().packedKeys().get(i).unpack();
+                    if (pages.isEmpty()) {
+                        // The answer was full.
+                        wants.get(i).orElse().run();
+                    } else {
+                        wants.get(i).then().accept(pages);
+                    }
+                }
+            } else {
+                facilities.ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
+                sources.avoid(source);
+                wants.forEach(want -> want.orElse().run());
+            }
+        });
+    }
+}

@@ -1,0 +1,265 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.lsm.LsmMaintenance;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch's state from the moment that it begins, before any of it has arrived. */
+public final class RangeState {
+    /** When this many wait for twins, whole runs are a quicker way to their pages than a request for each. */
+    private static final int MANY_LOADS = 16;
+
+    private final TermContext facilities;
+    private final RangeManifest lineage;
+    private final RangeCache cache;
+    private final LsmMaintenance upkeep;
+    private final PreviousOwners sources;
+    private final OnDemandFetcher firstTouch;
+    private final WorkingSetCopy workingSet;
+    private final WorkingSetRestore restore;
+    private final SstCopy runs;
+    private final Backoff readBackoff;
+    private final OpenFetches openFetches = new OpenFetches();
+    private @Nullable SpanCopy spanCopy;
+    private List<Runnable> parkedLoads = new ArrayList<>();
+
+    /** Whether the disk had all its runs at the last tick. Unlike {@link #landed}, a damaged file can take this back. */
+    private boolean local;
+
+    private boolean landed;
+    private boolean frozen;
+    private boolean closed;
+
+    public RangeState(TermContext facilities, Checkpoint start, Grant grant, Runnable onLineageChanged) {
+        this.facilities = facilities;
+        this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
+        this.cache = new RangeCache(facilities.memory(), this::load);
+        this.upkeep = new LsmMaintenance(
+                facilities.ports(),
+                facilities.settings(),
+                lineage,
+                facilities.shelf(),
+                facilities.tally(),
+                new LsmMaintenance.Listener() {
+                    @Override
+                    public void onSnapshot(long throughCommit) {
+                        cache.snapshotHolds(throughCommit);
+                    }
+
+                    @Override
+                    public void onLineageChanged() {
+                        releaseSpansIfDone();
+                        onLineageChanged.run();
+                    }
+                });
+        this.sources = new PreviousOwners(facilities, grant);
+        this.firstTouch = new OnDemandFetcher(facilities, sources);
+        this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
+        this.restore = new WorkingSetRestore(facilities, lineage, cache, workingSet);
+        this.runs = new SstCopy(facilities, sources, lineage, restore);
+        this.readBackoff = new Backoff(facilities.ports().loop());
+        this.local = lineage.isLocal();
+        if (start.layers().stream().anyMatch(facilities.shelf().files()::isLocal)) {
+            facilities.ports().witness().saw(CoverageMark.RUN_REUSED_BY_NAME);
+        }
+        if (!start.spans().isEmpty()) {
+            spanCopy = SpanCopy.start(
+                    facilities,
+                    sources,
+                    start.spans(),
+                    (spans, then) -> upkeep.foldOldestSpans(spans, kindOfFold(), then),
+                    spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
+        }
+        workingSet.start();
+    }
+
+    private Tasks.Kind kindOfFold() {
+        return isServed() ? Tasks.Kind.UPKEEP : Tasks.Kind.RECOVERY;
+    }
+
+    public RangeCache cache() {
+        return cache;
+    }
+
+    public RangeManifest lineage() {
+        return lineage;
+    }
+
+    public LsmMaintenance upkeep() {
+        return upkeep;
+    }
+
+    OpenFetches openFetches() {
+        return openFetches;
+    }
+
+    /** Whether it has no more use for earlier owners. */
+    public boolean hasLanded() {
+        return landed;
+    }
+
+    /** Whether its misses have somewhere quick to go. If not, its events are waiting for the transfer, not behind it. */
+    public boolean isServed() {
+        return local || sources.predecessors().findAny().isPresent();
+    }
+
+    /** Only from its own disk, and not while a move needs the time. A key asks again at each of its next calls. */
+    public boolean mayPrefetch() {
+        return local && !facilities.pacer().isPressed();
+    }
+
+    public boolean mustSaveInheritanceFirst() {
+        return spanCopy != null
+                && spanCopy.mustBeSavedFirst(() -> upkeep.problem().isPresent());
+    }
+
+    public long bytesLeft() {
+        return runs.bytesLeft();
+    }
+
+    public Optional<String> problem() {
+        return readBackoff
+                .problem()
+                .map(why -> "cannot read state: " + why)
+                .or(upkeep::problem)
+                .or(runs::problem);
+    }
+
+    public void update(Grant grant) {
+        sources.update(grant);
+    }
+
+    /** Starts whatever background work is due. */
+    public void tick() {
+        releaseSpansIfDone();
+        if (local) {
+            firstTouch.giveUp();
+        }
+        local = lineage.isLocal();
+        landed |= local && workingSet.isDone();
+        if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
+            facilities.pacer().hurry();
+        }
+        restore.startIfReady();
+        List<Runnable> parked = parkedLoads;
+        parkedLoads = new ArrayList<>();
+        parked.forEach(Runnable::run);
+        if (!frozen) {
+            if (runs.isStuckOnWorkingSet()) {
+                upkeep.dropWorkingSets();
+            }
+            runs.resume();
+            if (!facilities.pacer().isStandingAside() && !facilities.pacer().isPressed()) {
+                upkeep.mergeIfDue();
+            }
+        }
+    }
+
+    /** From now on it only serves its successors. It still loads what they ask for, from wherever it can. */
+    public void freeze() {
+        frozen = true;
+        upkeep.freeze();
+        workingSet.stop();
+        restore.stop();
+        runs.stop();
+        if (spanCopy != null) {
+            spanCopy.freeze();
+        }
+    }
+
+    public void close() {
+        freeze();
+        closed = true;
+        releaseSpansIfDone();
+        openFetches.declineAll("the frozen copy has been dropped");
+        upkeep.close();
+        sources.close();
+        cache.close();
+        lineage.close();
+    }
+
+    /** A frozen epoch only folds them. */
+    private void releaseSpansIfDone() {
+        if (spanCopy != null && (closed || !lineage.hasInheritedSpans() || (frozen && lineage.isReadable()))) {
+            spanCopy.release();
+            spanCopy = null;
+        }
+    }
+
+    private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
+        if (closed) {
+            return;
+        }
+        Runnable again = () -> load(query, hash, first, then);
+        Consumer<List<Page>> loaded = pages -> {
+            readBackoff.succeeded();
+            if (!pages.isEmpty() && pages.getFirst().cells().length == 0) {
+                facilities.ports().witness().saw(CoverageMark.ABSENCE_CACHED);
+            }
+            then.accept(pages);
+        };
+        Optional<Grant.Source> source = local ? Optional.empty() : sourceFor(hash);
+        if (!local && cache.loadsInFlight() == MANY_LOADS) {
+            CoverageMark mark = source.isPresent()
+                    ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER
+                    : CoverageMark.MANY_MISSES_AT_THE_TWIN;
+            facilities.ports().witness().saw(mark);
+        }
+        if (source.isPresent()) {
+            if (frozen) {
+                facilities.ports().witness().saw(CoverageMark.FETCH_FORWARDED);
+            }
+            firstTouch.fetch(source.get(), new Request.Touch(query, first), loaded, again);
+        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && isAboutToHaveWorkingSet())) {
+            readRuns(query, first, loaded, again);
+        } else {
+            parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
+        }
+    }
+
+    private boolean isAboutToHaveWorkingSet() {
+        return restore.isScanning() || runs.isAboutToHaveWorkingSet();
+    }
+
+    /** The old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
+    private Optional<Grant.Source> sourceFor(int hash) {
+        Optional<Grant.Source> source = sources.predecessorOf(hash);
+        if (source.isPresent() && cache.hasEvictedWrites(hash)) {
+            facilities.ports().witness().saw(CoverageMark.FETCH_AVOIDED_STALE_SOURCE);
+            return Optional.empty();
+        }
+        return source;
+    }
+
+    /** @param first whether the cache had nothing of the key. If it had, it has the saved pages too. */
+    private void readRuns(PageQuery query, boolean first, Consumer<List<Page>> then, Runnable again) {
+        List<SstView> layers = first ? lineage.readableLayers() : lineage.readableState();
+        List<SstView> spilled = lineage.spilledRuns();
+        spilled.forEach(layer -> facilities.shelf().hold(layer.run().name()));
+        facilities.runLoads().read(layers, query, result -> {
+            spilled.forEach(layer -> facilities.shelf().release(layer.run().name()));
+            switch (result) {
+                case Result.Ok<List<Page>>(List<Page> pages) -> then.accept(pages);
+                case Result.Failed<List<Page>> failed -> {
+                    openFetches.declineAll(failed.detail());
+                    readBackoff.retry(failed.detail(), again);
+                }
+            }
+        });
+    }
+}

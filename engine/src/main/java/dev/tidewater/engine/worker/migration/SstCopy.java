@@ -1,0 +1,375 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstFiles.Extent;
+import dev.tidewater.engine.storage.sst.SstGaps;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Copies to this disk the runs of a lineage that it lacks, values first and newest first, and of each only the pieces that the range
+ * needs. Every piece comes from an earlier owner if one will give it, and from the store if not, unless the disk has it intact already. The same work replaces
+ * a local file that has turned out to be damaged.
+ */
+final class SstCopy {
+    private static final int PIECES_IN_FLIGHT = 8;
+
+    /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
+    private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
+
+    /** Most of the layers that events wait for are small, and take a few round trips each. Other layers come one at a time. */
+    private static final int MAX_AWAITED_LAYERS = 6;
+
+    /** A request to the store costs about as much as a chunk's bytes do. */
+    private static final int CHUNKS_PER_LARGE_PIECE = 4;
+
+    private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
+
+    private final TermContext facilities;
+    private final PreviousOwners sources;
+    private final RangeManifest lineage;
+    private final WorkingSetRestore restore;
+    private final Backoff backoff;
+
+    /** If one of these is missing again it was damaged, maybe already at its source, so the next copy is the store's. */
+    private final Set<SstView> copied = new HashSet<>();
+
+    private final List<LayerCopy> current = new ArrayList<>();
+    private boolean stopped;
+
+    SstCopy(TermContext facilities, PreviousOwners sources, RangeManifest lineage, WorkingSetRestore restore) {
+        this.facilities = facilities;
+        this.sources = sources;
+        this.lineage = lineage;
+        this.restore = restore;
+        this.backoff = new Backoff(facilities.ports().loop());
+    }
+
+    void resume() {
+        if (current.isEmpty()) {
+            // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
+            backoff.succeeded();
+        }
+        while (!stopped && (current.isEmpty() || isAboutToHaveWorkingSet())) {
+            Optional<SstView> next = missing()
+                    .filter(layer ->
+                            !facilities.shelf().isBeingDeleted(layer.run().name()))
+                    .filter(layer ->
+                            current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
+                    .findFirst()
+                    .filter(layer ->
+                            current.isEmpty() || (current.size() < MAX_AWAITED_LAYERS && restore.awaits(layer)));
+            if (next.isEmpty()) {
+                return;
+            }
+            current.add(new LayerCopy(next.get()));
+            current.getLast().start();
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        List.copyOf(current).forEach(LayerCopy::end);
+    }
+
+    /** Whether a read does better to wait for what it is bringing from the store: the saved working set, or a few values. */
+    boolean isAboutToHaveWorkingSet() {
+        return problem().isEmpty() && current.stream().anyMatch(LayerCopy::isWorthWaitingFor);
+    }
+
+    boolean isStuckOnWorkingSet() {
+        return problem().isPresent()
+                && current.stream()
+                        .anyMatch(copy ->
+                                copy.layer.run().family() == ColumnFamily.WORKING_SET && isInLineage(copy.layer));
+    }
+
+    long bytesLeft() {
+        long copiedBytes = current.stream().mapToLong(copy -> copy.copiedBytes).sum();
+        return Math.max(0, missing().mapToLong(SstView::bytes).sum() - copiedBytes);
+    }
+
+    Optional<String> problem() {
+        return backoff.problem().map(why -> "cannot copy a run: " + why);
+    }
+
+    private Stream<SstView> missing() {
+        return Stream.of(
+                        lineage.layers(ColumnFamily.VALUES),
+                        lineage.layers(ColumnFamily.WORKING_SET),
+                        lineage.layers(ColumnFamily.ENTRIES))
+                .flatMap(List::stream)
+                .filter(this::isMissing)
+                .flatMap(this::parts)
+                .filter(this::isMissing);
+    }
+
+    private boolean isMissing(SstView layer) {
+        return !facilities.shelf().files().isLocal(layer);
+    }
+
+    /** A join makes one layer again of a run that a split had parted, but each old owner has only its own part. */
+    private Stream<SstView> parts(SstView layer) {
+        Slice whole = layer.slice();
+        IntStream cuts = sources.predecessors()
+                .map(source -> source.range().slice())
+                .flatMapToInt(slice -> IntStream.of(slice.from(), slice.until()))
+                .filter(whole::contains);
+        int[] bounds = IntStream.concat(cuts, IntStream.of(whole.from(), whole.until()))
+                .distinct()
+                .sorted()
+                .toArray();
+        return IntStream.range(1, bounds.length)
+                .mapToObj(i -> new SstView(layer.run(), new Slice(bounds[i - 1], bounds[i])));
+    }
+
+    private boolean isInLineage(SstView part) {
+        return lineage.layers().stream()
+                .anyMatch(
+                        layer -> layer.run().equals(part.run()) && layer.slice().covers(part.slice()));
+    }
+
+    private final class LayerCopy {
+        private final SstView layer;
+        private final String name;
+
+        /** Those that have said that they lack this layer, or whose copy of its root was damaged. */
+        private final Set<Source> lacking = new HashSet<>();
+
+        private final Deque<Extent> toCopy = new ArrayDeque<>();
+        private int inFlight;
+        private long copiedBytes;
+        private boolean lacksRoot;
+        private boolean ended;
+
+        LayerCopy(SstView layer) {
+            this.layer = layer;
+            this.name = layer.run().name();
+        }
+
+        void start() {
+            facilities.shelf().hold(name);
+            if (facilities.shelf().mayHave(name)) {
+                fillGaps();
+            } else {
+                int chunkBytes = chunkBytes();
+                copy(SstFiles.rootOf(layer.run()), bytes -> SstFiles.extentsOf(layer, bytes, chunkBytes));
+            }
+        }
+
+        /** What is on the disk may be the last good copy of its part, so only what fails its checksums is written over. */
+        private void fillGaps() {
+            int chunkBytes = chunkBytes();
+            inspect(
+                    () -> SstGaps.open(layer, facilities.ports().disk()::read, chunkBytes)
+                            .map(this::advance),
+                    gaps -> gaps.ifPresentOrElse(this::fill, this::copyRoot));
+        }
+
+        private void copyRoot() {
+            lacksRoot = true;
+            int chunkBytes = chunkBytes();
+            copy(SstFiles.rootOf(layer.run()), bytes -> {
+                // This fails if the root is damaged.
+                var _ = SstFiles.extentsOf(layer, bytes, chunkBytes);
+                return List.of();
+            });
+        }
+
+        private SstGaps advance(SstGaps gaps) {
+            gaps.advance(CHECKED_BYTES_PER_TASK);
+            return gaps;
+        }
+
+        private void fill(SstGaps gaps) {
+            if (gaps.isDone()) {
+                toCopy.addAll(gaps.found());
+                copyMore();
+            } else {
+                inspect(() -> advance(gaps), this::fill);
+            }
+        }
+
+        private <T> void inspect(Tasks.Task<T> task, Consumer<T> then) {
+            facilities.ports().tasks().submit(kindOfTask(), task, result -> {
+                if (ended || !isInLineage(layer)) {
+                    end();
+                    return;
+                }
+                switch (result) {
+                    case Result.Ok<T>(T value) -> then.accept(value);
+                    case Result.Failed<T> failed -> backoff.retry(failed.detail(), this::fillGaps);
+                }
+            });
+        }
+
+        private Tasks.Kind kindOfTask() {
+            return facilities.pacer().isHurried(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+        }
+
+        private int chunkBytes() {
+            return facilities.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
+        }
+
+        void end() {
+            if (!ended) {
+                ended = true;
+                current.remove(this);
+                facilities.shelf().release(name);
+            }
+        }
+
+        /** Reads a piece's bytes for the further pieces that they name. */
+        private interface Sequel {
+            List<Extent> of(byte[] bytes) throws IOException;
+        }
+
+        private void copy(Extent piece, Sequel sequel) {
+            inFlight++;
+            attempt(piece, sequel);
+        }
+
+        private void attempt(Extent piece, Sequel sequel) {
+            facilities.pacer().ask(this::rank, piece.length(), answered -> {
+                // A merge can replace a layer that was damaged while the merge was reading it.
+                if (ended || !isInLineage(layer)) {
+                    answered.run();
+                    end();
+                    return;
+                }
+                holder().ifPresentOrElse(source -> fromSource(source, piece, sequel, answered), () -> {
+                    // Most of a store's delay is its own, so its pieces say little about any queue.
+                    answered.run();
+                    fromStore(piece, sequel);
+                });
+            });
+        }
+
+        boolean isWorthWaitingFor() {
+            long fewBytes = facilities.settings().snapshotJournalBytes() / 2;
+            return isLostWorkingSet()
+                    && (restore.awaits(layer)
+                            || (layer.run().family() == ColumnFamily.VALUES && layer.bytes() <= fewBytes));
+        }
+
+        private int rank() {
+            return isLostWorkingSet() ? MigrationThrottle.LOST_WORKING_SET : MigrationThrottle.rankOf(layer);
+        }
+
+        /** Events will ask for their keys' values, and for entries that were read or written lately. */
+        private boolean isLostWorkingSet() {
+            long snapshotBytes = facilities.settings().snapshotJournalBytes();
+            long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
+            return holder().isEmpty() && (layer.bytes() <= mostBytes || restore.awaits(layer));
+        }
+
+        private Optional<Source> holder() {
+            return sources.usable()
+                    .filter(source -> !lacking.contains(source) && !copied.contains(layer))
+                    .findFirst();
+        }
+
+        private void fromSource(Source source, Extent piece, Sequel sequel, Runnable answered) {
+            Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length());
+            sources.askInBulk(source, request, Response.Bytes.class, answered, answer -> {
+                if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
+                    // Another copy may be good, and there is no reason to wait before asking for it.
+                    write(piece, sequel, () -> answer.get().bytes(), why -> {
+                        lacking.add(source);
+                        attempt(piece, sequel);
+                    });
+                    return;
+                }
+                if (sources.usable().anyMatch(source::equals)) {
+                    lacking.add(source);
+                }
+                attempt(piece, sequel);
+            });
+        }
+
+        private void fromStore(Extent piece, Sequel sequel) {
+            facilities.ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
+            facilities.tally().twinReads++;
+            write(piece, sequel, () -> facilities.ports().store().read(name, piece.position(), piece.length()), why -> {
+                lacking.clear();
+                backoff.retry(why, () -> attempt(piece, sequel));
+            });
+        }
+
+        private void write(Extent piece, Sequel sequel, Tasks.Task<byte[]> content, Consumer<String> onFailure) {
+            if (ended) {
+                return;
+            }
+            Tasks.Task<List<Extent>> task = () -> {
+                byte[] bytes = content.run();
+                List<Extent> more = sequel.of(bytes);
+                facilities.shelf().write(name, piece.position(), bytes);
+                return more;
+            };
+            facilities.shelf().hold(name);
+            facilities.ports().tasks().submit(kindOfTask(), task, result -> {
+                switch (result) {
+                    case Result.Ok<List<Extent>>(List<Extent> more) -> written(piece, more);
+                    case Result.Failed<List<Extent>> failed -> onFailure.accept(failed.detail());
+                }
+                facilities.shelf().release(name);
+            });
+        }
+
+        private void written(Extent piece, List<Extent> more) {
+            if (ended) {
+                return;
+            }
+            backoff.succeeded();
+            inFlight--;
+            copiedBytes += piece.length();
+            facilities.tally().movedBytes += piece.length();
+            toCopy.addAll(more);
+            if (lacksRoot) {
+                lacksRoot = false;
+                fillGaps();
+            } else {
+                copyMore();
+            }
+        }
+
+        private void copyMore() {
+            int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
+            while (inFlight < most && !toCopy.isEmpty()) {
+                copy(toCopy.removeFirst(), bytes -> List.of());
+            }
+            if (inFlight == 0) {
+                finish();
+            }
+        }
+
+        private void finish() {
+            facilities.shelf().files().markLocal(layer);
+            copied.removeIf(part -> !isInLineage(part));
+            copied.add(layer);
+            end();
+            restore.startIfReady();
+            resume();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.worker.cache.CacheBudget;
+import dev.tidewater.engine.worker.lsm.LocalSstFiles;
+import dev.tidewater.engine.worker.lsm.SstLoads;
+
+/** What all the ranges of one term share. */
+public record TermContext(
+        Ports ports,
+        Settings settings,
+        String instance,
+        Admission admission,
+        RpcEndpoint exchange,
+        CacheBudget memory,
+        LocalSstFiles shelf,
+        SstLoads runLoads,
+        JournalReplay replay,
+        SpanBudget spans,
+        MigrationThrottle pacer,
+        TermCounters tally) {
+
+    public static TermContext open(
+            Ports ports,
+            Settings settings,
+            Topics topics,
+            JobTopology layout,
+            Admission admission,
+            RpcEndpoint exchange) {
+        LocalSstFiles shelf = new LocalSstFiles(ports, settings, layout.instance(), admission.term());
+        return new TermContext(
+                ports,
+                settings,
+                layout.instance(),
+                admission,
+                exchange,
+                new CacheBudget(settings.cacheBytes()),
+                shelf,
+                new SstLoads(ports, shelf.files()),
+                new JournalReplay(ports, topics, admission.journalId()),
+                new SpanBudget(settings),
+                new MigrationThrottle(ports.loop(), settings),
+                new TermCounters());
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.storage.cell.PackedKey;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.WorkingSetScan;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import java.util.List;
+
+/**
+ * Fills the cache from the saved working set, when no earlier owner is there to send its own. It starts once the few small runs
+ * that this takes are on the disk. It is only a help, so it ends at the first failure.
+ */
+final class WorkingSetRestore {
+    /** A scan is worth its time only if the runs that it reads are at most this many times the working set. */
+    private static final int MAX_READ_FACTOR = 4;
+
+    private enum Phase {
+        WAITING,
+        SCANNING,
+        ENDED
+    }
+
+    private final TermContext facilities;
+    private final RangeManifest lineage;
+    private final RangeCache cache;
+    private final WorkingSetCopy copy;
+    private Phase phase = Phase.WAITING;
+
+    WorkingSetRestore(TermContext facilities, RangeManifest lineage, RangeCache cache, WorkingSetCopy copy) {
+        this.facilities = facilities;
+        this.lineage = lineage;
+        this.cache = cache;
+        this.copy = copy;
+    }
+
+    boolean isScanning() {
+        return phase == Phase.SCANNING;
+    }
+
+    /** Whether it is waiting for a part of this layer's run. */
+    boolean awaits(SstView layer) {
+        return awaitedLayers().stream().anyMatch(awaited -> awaited.run().equals(layer.run()));
+    }
+
+    private List<SstView> awaitedLayers() {
+        if (phase != Phase.WAITING || !copy.hasFailed()) {
+            return List.of();
+        }
+        List<SstView> layers = WorkingSetScan.layersOf(lineage.readableLayers());
+        long savedBytes = lineage.layers(ColumnFamily.WORKING_SET).stream()
+                .mapToLong(SstView::bytes)
+                .sum();
+        long maxBytes = MAX_READ_FACTOR * savedBytes + facilities.settings().snapshotJournalBytes();
+        return layers.stream().mapToLong(SstView::bytes).sum() <= maxBytes ? layers : List.of();
+    }
+
+    void startIfReady() {
+        List<SstView> layers = awaitedLayers();
+        if (!layers.isEmpty()
+                && lineage.isReadable()
+                && layers.stream().allMatch(facilities.shelf().files()::isLocal)) {
+            phase = Phase.SCANNING;
+            layers.forEach(layer -> facilities.shelf().hold(layer.run().name()));
+            readNext(facilities.shelf().files().scanWorkingSet(layers), layers);
+        }
+    }
+
+    void stop() {
+        phase = Phase.ENDED;
+    }
+
+    private void readNext(WorkingSetScan scan, List<SstView> layers) {
+        int bytes = facilities.settings().transferChunkBytes();
+        facilities.ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
+            if (result instanceof Result.Ok<List<PackedKey>>(List<PackedKey> keys)
+                    && !keys.isEmpty()
+                    && isScanning()
+                    && facilities.memory().canEvictForMore()) {
+                facilities.ports().witness().saw(CoverageMark.WORKING_SET_RESTORED);
+                readNext(scan, layers);
+                keys.forEach(cache::inherit);
+            } else {
+                stop();
+                layers.forEach(layer -> facilities.shelf().release(layer.run().name()));
+            }
+        });
+    }
+}

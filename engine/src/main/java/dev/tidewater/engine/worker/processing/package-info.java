@@ -1,7 +1,0 @@
-/**
- * One range at work.
- *
- * <p>{@code HeldRange} is an epoch's life. While it is open, its {@code Processor} applies events and timers in order. When one
- * misses, the {@code Stall} loads its page and looks ahead for more.
- */
-package dev.tidewater.engine.worker.processing;

@@ -1,0 +1,65 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.worker.migration.TermContext;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The record or timer that one range cannot get past, if there is one. It is looked at again after each failure timeout. */
+final class Blockage {
+    private static final Logger LOG = LoggerFactory.getLogger(Blockage.class);
+    private static final int MOST_CAUSE_CHARS = 8000;
+
+    private final TermContext facilities;
+    private final String subject;
+    private @Nullable CallSite site;
+    private String problem = "";
+    private long retryAtNanos;
+    private boolean threw;
+
+    Blockage(TermContext facilities, Checkpoint start) {
+        this.facilities = facilities;
+        this.subject = start.range() + " " + start.epoch();
+    }
+
+    void block(CallSite at, long position, String why, @Nullable Throwable error) {
+        // The job's code may quote a whole record, and this goes into every heartbeat.
+        String cause = why.length() > MOST_CAUSE_CHARS ? why.substring(0, MOST_CAUSE_CHARS) + "..." : why;
+        problem = "blocked at offset " + position + ": " + cause + ". To go on without it: " + at.skipCommand();
+        // A call that hung may throw when it is retried, and that is news.
+        if (!at.equals(site) || (error != null && !threw)) {
+            LOG.error("{} is {}", subject, problem, error);
+        }
+        if (error != null) {
+            facilities.ports().witness().sawJobThrow(error);
+        }
+        site = at;
+        threw = error != null;
+        retryAtNanos = facilities.ports().loop().nanos()
+                + facilities.settings().failureTimeout().toNanos();
+    }
+
+    void clear() {
+        site = null;
+    }
+
+    boolean isBlocked() {
+        return site != null;
+    }
+
+    /** Whether it is too soon to try again. */
+    boolean isResting() {
+        return isBlocked() && facilities.ports().loop().nanos() < retryAtNanos;
+    }
+
+    Optional<CallSite> site() {
+        return Optional.ofNullable(site);
+    }
+
+    Optional<String> problem() {
+        return site().map(_ -> problem);
+    }
+}

@@ -1,0 +1,253 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.CoverageSink;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.schema.UndeclaredStates;
+import dev.tidewater.engine.worker.cache.ParkedCopies;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.ServiceRequests;
+import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
+import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
+import dev.tidewater.engine.worker.task.PendingCall.Phase;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Takes one {@link PendingCall} at a time as far as it can go, and starts whatever it then waits for. */
+final class CallRunner {
+    private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
+
+    private final TaskContext workshop;
+    private final Stages stages;
+    private final CoverageSink witness;
+    private final RangeCache cache;
+    private final ParkedCopies copies;
+    private final int partition;
+    private final UndeclaredStates.OfRange undeclared;
+    private final Predicate<PendingCall> isHead;
+    private final Predicate<PendingCall> isNextOfItsKey;
+    private final Consumer<PendingCall> onWoken;
+
+    /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
+    CallRunner(
+            TaskContext workshop,
+            RangeCache cache,
+            int partition,
+            UndeclaredStates.OfRange undeclared,
+            Predicate<PendingCall> isHead,
+            Predicate<PendingCall> isNextOfItsKey,
+            Consumer<PendingCall> onWoken) {
+        this.workshop = workshop;
+        this.stages = workshop.stages();
+        this.witness = workshop.facilities().ports().witness();
+        this.cache = cache;
+        this.copies = workshop.facilities().memory().parkedCopies();
+        this.partition = partition;
+        this.undeclared = undeclared;
+        this.isHead = isHead;
+        this.isNextOfItsKey = isNextOfItsKey;
+        this.onWoken = onWoken;
+    }
+
+    /** Starts or resumes a call, unless it is waiting or done and what it has read still holds. */
+    void advance(PendingCall pending, boolean hot) {
+        if (pending.isStale()) {
+            witness.saw(CoverageMark.STALE_CALL_DISCARDED);
+            reset(pending);
+        }
+        if (pending.phase == Phase.WAITING || pending.phase == Phase.DONE) {
+            return;
+        }
+        boolean isNext = isNextOfItsKey.test(pending);
+        pending.peeks = !isNext && (pending.phase == Phase.IDLE || pending.peeks);
+        if (pending.peeks && pending.attempts > 0) {
+            // It has loaded what it could, and the state is not yet what it will be in its turn.
+            reset(pending);
+            return;
+        }
+        JobCall<?, ?> call = pending.call == null ? stages.borrow(partition, undeclared) : pending.call;
+        pending.call = call;
+        call.peek(pending.peeks);
+        if (pending.peeks) {
+            workshop.running().markAhead();
+        }
+        enter(pending);
+        onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
+    }
+
+    private void enter(PendingCall pending) {
+        switch (pending.work) {
+            case OfEvent event -> workshop.running().enter(partition, event.offset());
+            case OfTimer timer -> workshop.running().enter(partition, timer.timer());
+        }
+    }
+
+    /** Unwinding a parked call runs the job's code too, and one that catches everything in a loop never ends. */
+    private void abandon(PendingCall pending, JobCall<?, ?> call) {
+        enter(pending);
+        call.abandon();
+        copies.release(pending);
+        workshop.running().leave();
+    }
+
+    private static Outcome start(PendingCall pending, JobCall<?, ?> call, boolean hot) {
+        pending.attempts++;
+        pending.version = pending.key.version;
+        call.pinWhatItReads();
+        return switch (pending.work) {
+            case OfEvent event ->
+                call.run(pending.key.cached, event.batch().records(), event.index(), pending.watermark, hot);
+            case OfTimer timer -> call.fire(pending.key.cached, timer.timer(), pending.watermark, timer.nowMillis());
+        };
+    }
+
+    /** Takes over a call that began in its turn, and has found that it must wait. */
+    void adopt(PendingCall pending, JobCall<?, ?> call, Outcome outcome) {
+        pending.call = call;
+        pending.attempts++;
+        pending.version = pending.key.version;
+        onOutcome(pending, outcome);
+    }
+
+    /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
+    boolean isForbidden(PendingCall pending) {
+        return !workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending));
+    }
+
+    CallSite siteOf(PendingCall pending) {
+        return switch (pending.work) {
+            case OfEvent event -> stages.siteOf(partition, event.offset());
+            case OfTimer timer -> stages.siteOf(partition, timer.timer());
+        };
+    }
+
+    /** Forgets what a call has done, but keeps its pages pinned for its next attempt. */
+    void reset(PendingCall pending) {
+        if (pending.call != null) {
+            abandon(pending, pending.call);
+        }
+        pending.phase = Phase.IDLE;
+        pending.hasAsked = false;
+        pending.wasPaused = false;
+        pending.predatesBlock = false;
+    }
+
+    void retire(PendingCall pending) {
+        if (pending.call != null) {
+            abandon(pending, pending.call);
+            stages.giveBack(partition, pending.call);
+            pending.call = null;
+        }
+        pending.phase = Phase.RETIRED;
+        pending.share.add(-1, -pending.chargedBytes);
+    }
+
+    private void onOutcome(PendingCall pending, Outcome outcome) {
+        JobCall<?, ?> call = Objects.requireNonNull(pending.call);
+        pending.outcome = outcome;
+        pending.phase = outcome instanceof Outcome.Waits ? Phase.WAITING : Phase.DONE;
+        if (pending.phase == Phase.WAITING) {
+            witness.saw(call.isParked() ? CoverageMark.CALL_PARKED : CoverageMark.CALL_COULD_NOT_PARK);
+        }
+        switch (outcome) {
+            case Outcome.Missed(PageQuery query) -> load(pending, call, query);
+            case Outcome.Asks asks when isNextOfItsKey.test(pending) -> ask(pending, call, asks);
+            // The request may rest on state that an earlier call is about to change, and it cannot be taken back.
+            case Outcome.Asks _, Outcome.Peeked _ -> reset(pending);
+            case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
+                pending.hasEnded = true;
+                call.dropReplies();
+            }
+        }
+        charge(pending, call);
+    }
+
+    private void load(PendingCall pending, JobCall<?, ?> call, PageQuery query) {
+        int attempt = pending.attempts;
+        Loop loop = workshop.facilities().ports().loop();
+        // Calls that run ahead have a budget of their own, and a head must never wait for one of them.
+        if (call.copiedBytes() > ParkedCopies.LARGE_BYTES
+                && isHead.test(pending)
+                && !copies.mayGrow(pending, call.copiedBytes(), loop.nanos())) {
+            loop.schedule(ASK_AGAIN_NANOS, () -> {
+                if (isStillWaiting(pending, attempt)) {
+                    load(pending, call, query);
+                }
+            });
+            return;
+        }
+        workshop.facilities().tally().misses++;
+        boolean runsOnce = call.isParked() && pending.key.calls == 1 && !pending.peeks;
+        cache.load(pending.key.cached, query, !runsOnce, pages -> {
+            if (isStillWaiting(pending, attempt)) {
+                call.onLoaded(query, pages);
+                wake(pending, call);
+            }
+        });
+    }
+
+    private void ask(PendingCall pending, JobCall<?, ?> call, Outcome.Asks asks) {
+        pending.hasAsked = true;
+        int attempt = pending.attempts;
+        Object asker = askerOf(pending, call);
+        BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
+        workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
+            if (isStillWaiting(pending, attempt)) {
+                // The whole call is run again, since the handler may have used up its request.
+                if (reply.paused()) {
+                    pending.wasPaused = true;
+                } else {
+                    call.onReply(reply);
+                }
+                wake(pending, call);
+            }
+        });
+    }
+
+    /** Only records with no key have no order to keep. */
+    private Object askerOf(PendingCall pending, JobCall<?, ?> call) {
+        if (!call.isKeyed() && pending.work instanceof OfEvent event) {
+            return event.recordKey()
+                    .<Object>map(key ->
+                            new ServiceRequests.Key(partition, event.batch().hashes()[event.index()], key))
+                    .orElse(pending);
+        }
+        return new ServiceRequests.Key(
+                partition, pending.key.cached.hash(), ByteBuffer.wrap(pending.key.cached.bytes()));
+    }
+
+    /** A reply would only wait in memory. The call asks again when it is resumed, which needs room or its turn. */
+    private boolean putOffIfFull(PendingCall pending, JobCall<?, ?> call) {
+        boolean isFull = !isHead.test(pending) && !pending.share.hasRoomToResume();
+        if (isFull) {
+            wake(pending, call);
+        }
+        return isFull;
+    }
+
+    private static boolean isStillWaiting(PendingCall pending, int attempt) {
+        return pending.phase == Phase.WAITING && pending.attempts == attempt;
+    }
+
+    /** The job's code runs only in the range's own steps, which have a deadline. */
+    private void wake(PendingCall pending, JobCall<?, ?> call) {
+        pending.phase = Phase.WOKEN;
+        charge(pending, call);
+        onWoken.accept(pending);
+    }
+
+    private static void charge(PendingCall pending, JobCall<?, ?> call) {
+        long bytes = call.heldBytes();
+        pending.share.add(0, bytes - pending.chargedBytes);
+        pending.chargedBytes = bytes;
+    }
+}

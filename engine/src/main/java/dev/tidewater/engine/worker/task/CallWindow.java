@@ -1,0 +1,392 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.storage.schema.UndeclaredStates;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.RunningCall;
+import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.metrics.LatencyLog;
+import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
+import dev.tidewater.engine.worker.task.PendingCall.Phase;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one range's calls out of order, and hands them back in order.
+ *
+ * <p>The {@link RangeProcessor} asks for the outcome of the event or timer whose turn it is: the <em>head</em>. Usually that call
+ * runs at once and nothing here is used. If it has to wait, later calls are started meanwhile. At its own turn a call's outcome
+ * is taken if no other call of its key has retired since it began. If one has, it is <em>stale</em>, and is run again.
+ *
+ * <p>A request to a service cannot be taken back, and the job's code may never end on state that it would not see in its turn. So a call
+ * that can still become stale gets neither. It only <em>peeks</em>: it is run up to its first read, to load that page.
+ */
+final class CallWindow {
+    private static final int MAX_PENDING_TIMERS = 512;
+    private static final int EVENTS_PER_SEARCH = 16;
+
+    private final TaskContext workshop;
+    private final int partition;
+    private final RunningCall running;
+    private final Loop loop;
+    private final InputQueue input;
+    private final RangeCache cache;
+    private final @Nullable RangeTimers timers;
+    private final RangeKeys keys;
+    private final UndeclaredStates.OfRange undeclared;
+    private final PendingCalls calls;
+    private final CallRunner runner;
+
+    private final Deque<PendingCall> woken = new ArrayDeque<>();
+    private final Deque<PendingCall> timersToStart = new ArrayDeque<>();
+    private final Deque<PendingCall> eventsToStart = new ArrayDeque<>();
+
+    /** For a head that has not been started ahead. */
+    private JobCall<?, ?> spare;
+
+    private @Nullable PendingCall head;
+    private long headSinceNanos;
+    private long headWaitsSinceNanos;
+    private int timerTurnsUntilSearch;
+    private boolean spareHoldsEvent;
+
+    CallWindow(
+            TaskContext workshop,
+            InputQueue input,
+            RangeCache cache,
+            @Nullable RangeTimers timers,
+            RangeKeys keys,
+            UndeclaredStates.OfRange undeclared) {
+        this.undeclared = undeclared;
+        this.partition = input.range().partition();
+        this.running = workshop.running();
+        this.workshop = workshop;
+        this.loop = workshop.facilities().ports().loop();
+        this.input = input;
+        this.cache = cache;
+        this.timers = timers;
+        this.keys = keys;
+        this.calls = new PendingCalls(workshop, input, timers);
+        this.runner = new CallRunner(
+                workshop,
+                cache,
+                partition,
+                undeclared,
+                pending -> pending == head,
+                this::isNextOfItsKey,
+                this::onWoken);
+        this.spare = workshop.stages().borrow(partition, undeclared);
+    }
+
+    /** What the head waits for, if it does. */
+    Outcome.@Nullable Waits awaited() {
+        return head != null && head.phase == Phase.WAITING ? (Outcome.Waits) head.outcome : null;
+    }
+
+    /** The head, if it has been going from one wait to the next for longer than a call should take. */
+    Optional<LoopingCall> looping() {
+        if (head == null
+                || head.call == null
+                || loop.nanos() - headSinceNanos
+                        < workshop.facilities().settings().callTimeout().toNanos()) {
+            return Optional.empty();
+        }
+        CallSite site = runner.siteOf(head);
+        return head.call.placeOfManyWaits().map(place -> new LoopingCall(site, place));
+    }
+
+    /** Event-time timers up to this go before the next event. */
+    long watermark() {
+        return calls.watermark();
+    }
+
+    /** Processing-time timers up to this go before the next event. */
+    long nowMillis(long wallMillis) {
+        return calls.nowMillis(wallMillis);
+    }
+
+    /** The outcome of the event at the head of the input. Unless it waits, {@link #endTurn} or {@link #onBlocked} follows. */
+    Outcome runEvent(CachedKey key, long nowMillis, boolean hot) {
+        PendingCall pending = calls.ofNextEvent();
+        if (pending != null) {
+            return takeTurn(pending, hot);
+        }
+        InputBatch batch = input.headBatch();
+        running.enter(partition, batch.records().offsets()[input.headIndex()]);
+        spareHoldsEvent = true;
+        Outcome outcome = running.leave(spare.run(key, batch.records(), input.headIndex(), input.watermark(), hot));
+        return outcome instanceof Outcome.Waits
+                ? park(calls.addEvent(key, batch, input.headIndex(), input.watermark(), nowMillis), outcome)
+                : outcome;
+    }
+
+    /** The same for the first timer that is due. */
+    Outcome fire(CachedKey key, KeyedTimer due, long nowMillis) {
+        PendingCall pending = calls.of(due);
+        boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
+        long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
+        running.enter(partition, due);
+        Outcome outcome =
+                running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
+        if (outcome instanceof Outcome.Waits && !wasStarted) {
+            timerTurnsUntilSearch = 0;
+        }
+        return outcome instanceof Outcome.Waits && pending == null
+                ? park(calls.addTimer(key, due, watermark, nowMillis), outcome)
+                : outcome;
+    }
+
+    /** Holds the head's writes, outputs and timers. */
+    JobCall<?, ?> headCall() {
+        return head == null ? spare : Objects.requireNonNull(head.call);
+    }
+
+    /** Says that the head has taken effect on a key, or has been set aside. It must still be at the head of the input. */
+    void endTurn(CachedKey key, boolean wasTimer) {
+        if (calls.isEmpty()) {
+            return;
+        }
+        timerTurnsUntilSearch -= wasTimer ? 1 : 0;
+        List<PendingCall> cancelled = cancelledByHead(key);
+        PendingCall retired = head;
+        discard(retired);
+        cancelled.forEach(this::discard);
+        PendingCall next = calls.onKeyChanged(key, retired);
+        if (next != null && !next.hasEnded) {
+            enqueue(next, eventsToStart);
+        }
+    }
+
+    /** Lets go of the last event's key and batch, which no budget counts any more. */
+    void forgetLastEvent() {
+        if (spareHoldsEvent) {
+            spareHoldsEvent = false;
+            spare.clear();
+        }
+    }
+
+    /** Says that the head cannot take effect. It will be run afresh, and ask its services again. */
+    void onBlocked() {
+        if (head != null) {
+            beginAgain(head);
+            head = null;
+        }
+        // An outage fails many calls at once, and each would otherwise block the range again when its turn came.
+        for (PendingCall pending : calls.all()) {
+            if (pending.phase != Phase.IDLE && !pending.predatesBlock) {
+                pending.predatesBlock = true;
+                if (pending.hasFailed()) {
+                    woken.add(pending);
+                }
+            }
+        }
+    }
+
+    /** Says that the event at the head of the input is not to be run. */
+    void skipEvent() {
+        discard(calls.ofNextEvent());
+    }
+
+    void skip(KeyedTimer timer) {
+        discard(calls.of(timer));
+    }
+
+    /** Uses the head's wait. Returns whether it stopped for want of time. */
+    boolean runAhead(long deadlineNanos) {
+        if (awaited() == null) {
+            return false;
+        }
+        searchTimersIfDue();
+        do {
+            if (!(runNext(woken) || runNext(timersToStart) || runNext(eventsToStart) || searchEvents())) {
+                return false;
+            }
+        } while (loop.nanos() <= deadlineNanos);
+        return true;
+    }
+
+    /** Discards every call that has not retired. The next owner makes them again. */
+    void close() {
+        calls.all().forEach(this::discard);
+    }
+
+    private Outcome takeTurn(PendingCall pending, boolean hot) {
+        if (pending != head && pending.phase == Phase.DONE && !pending.isStale()) {
+            workshop.facilities().ports().witness().saw(CoverageMark.READY_EVENT_WAITED_ITS_TURN);
+        }
+        headSinceNanos = pending == head ? headSinceNanos : loop.nanos();
+        head = pending;
+        advance(pending, hot);
+        headWaitsSinceNanos = pending.phase == Phase.WAITING ? loop.nanos() : 0;
+        return pending.outcome;
+    }
+
+    private Outcome park(PendingCall pending, Outcome outcome) {
+        head = pending;
+        runner.adopt(pending, spare, outcome);
+        spare = workshop.stages().borrow(partition, undeclared);
+        headSinceNanos = loop.nanos();
+        headWaitsSinceNanos = headSinceNanos;
+        prefetchIfMissed(pending);
+        return outcome;
+    }
+
+    private void advance(PendingCall pending, boolean hot) {
+        if (pending.work instanceof OfTimer && (pending.phase == Phase.IDLE || pending.isStale())) {
+            // The key's last call may have seen a higher one than was foreseen, and it must not go back.
+            pending.watermark = Math.max(pending.watermark, watermark());
+        }
+        runner.advance(pending, hot);
+        if (pending.predatesBlock && pending.hasFailed()) {
+            workshop.facilities().ports().witness().saw(CoverageMark.FAILED_CALL_RETRIED_EARLY);
+            beginAgain(pending);
+            advance(pending, hot);
+        }
+        prefetchIfMissed(pending);
+    }
+
+    private void beginAgain(PendingCall pending) {
+        workshop.facilities().ports().witness().sawCallBeginAgain(pending.key.cached.bytes());
+        runner.reset(pending);
+    }
+
+    private void prefetchIfMissed(PendingCall pending) {
+        if (!pending.key.misses && pending.outcome instanceof Outcome.Missed) {
+            pending.key.misses = true;
+            pending.key.events.stream()
+                    .filter(later -> later.attempts == 0)
+                    .forEach(later -> enqueue(later, eventsToStart));
+        }
+    }
+
+    private void onWoken(PendingCall pending) {
+        if (pending == head) {
+            workshop.pulse().waited(LatencyLog.Stage.MISS, loop.nanos() - headWaitsSinceNanos);
+        } else {
+            woken.add(pending);
+        }
+        workshop.wake().run();
+    }
+
+    /** Returns whether it took one from the queue. */
+    private boolean runNext(Deque<PendingCall> queue) {
+        PendingCall pending = queue.peekFirst();
+        if (pending == null || !hasRoomFor(pending)) {
+            return false;
+        }
+        queue.removeFirst();
+        pending.isQueued &= queue == woken;
+        if (pending == head || pending.phase == Phase.RETIRED || runner.isForbidden(pending)) {
+            return true;
+        }
+        advance(pending, false);
+        return true;
+    }
+
+    private boolean hasRoomFor(PendingCall pending) {
+        return switch (pending.phase) {
+            case RETIRED -> true;
+            case IDLE -> cache.hasRoomForLoad() && pending.share.hasRoomToStart(cache.expectedBytes());
+            case WAITING, WOKEN, DONE -> cache.hasRoomForLoad() && pending.share.hasRoomToResume();
+        };
+    }
+
+    /** Returns whether it found any. A key's later events are started only if they are likely to miss. */
+    private boolean searchEvents() {
+        long before = calls.lastEventOffset();
+        if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
+            long wallMillis = timers == null ? 0 : workshop.stages().clock().nowMillis();
+            input.lookAhead((batch, index, watermark) -> {
+                CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
+                if (key != null) {
+                    PendingCall pending = calls.addEvent(key, batch, index, watermark, wallMillis);
+                    if (pending.key.events.size() == 1 || pending.key.misses) {
+                        enqueue(pending, eventsToStart);
+                    }
+                }
+                return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
+            });
+        }
+        return calls.lastEventOffset() != before;
+    }
+
+    /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */
+    private void searchTimersIfDue() {
+        if (timers == null || timerTurnsUntilSearch > 0) {
+            return;
+        }
+        long nowMillis = nowMillis(workshop.stages().clock().nowMillis());
+        Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
+        long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
+        timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));
+        // Timers that were set since the last search can be due before those that it left waiting for room.
+        timersToStart.forEach(left -> left.isQueued = false);
+        timersToStart.clear();
+        calls.idleTimers(domain).forEach(pending -> enqueue(pending, timersToStart));
+        timerTurnsUntilSearch = calls.timerCount() / 4;
+    }
+
+    /** Returns whether there was room for it. */
+    private boolean addTimer(KeyedTimer timer, long nowMillis) {
+        if (calls.timerCount() >= MAX_PENDING_TIMERS || !calls.timerShare.hasRoomForCall()) {
+            return false;
+        }
+        CachedKey key = cache.key(timer.key());
+        long watermark = PendingCalls.isInProcessingTime(timer)
+                ? watermark()
+                : input.watermarkReaching(timer.timer().atMillis());
+        calls.addTimer(key, timer, Math.max(watermark, keys.leastWatermarkOf(key)), nowMillis);
+        return true;
+    }
+
+    private List<PendingCall> cancelledByHead(CachedKey key) {
+        if (calls.timerCount() == 0 || headCall().timers().isEmpty()) {
+            return List.of();
+        }
+        List<PendingCall> cancelled = new ArrayList<>();
+        headCall().timers().forEach((timer, set) -> {
+            PendingCall pending = set ? null : calls.of(new KeyedTimer(key.bytes(), timer));
+            if (pending != null) {
+                cancelled.add(pending);
+            }
+        });
+        return cancelled;
+    }
+
+    private void discard(@Nullable PendingCall pending) {
+        if (pending == null || pending.phase == Phase.RETIRED) {
+            return;
+        }
+        head = pending == head ? null : head;
+        runner.retire(pending);
+        calls.remove(pending);
+        if (calls.isEmpty()) {
+            List.of(woken, timersToStart, eventsToStart).forEach(Deque::clear);
+            timerTurnsUntilSearch = 0;
+        }
+    }
+
+    private static void enqueue(PendingCall pending, Deque<PendingCall> queue) {
+        if (!pending.isQueued) {
+            pending.isQueued = true;
+            queue.add(pending);
+        }
+    }
+
+    private boolean isNextOfItsKey(PendingCall pending) {
+        return pending == head || pending.hasAsked || calls.isNextOfItsKey(pending);
+    }
+}

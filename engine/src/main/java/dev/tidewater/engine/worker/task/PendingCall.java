@@ -1,0 +1,138 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.RunAheadBudget;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.input.InputBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event or a timer whose turn has not come, or whose call is waiting. Nothing that it has done is visible until it retires.
+ *
+ * <pre>
+ * IDLE    → WAITING, DONE   it is started
+ * WAITING → WOKEN           its page or its reply has come
+ * WOKEN   → WAITING, DONE   it goes on
+ * any     → IDLE            it has become stale, or wants state or a service before it is sure to be right
+ * any     → RETIRED         its turn has ended, or it is discarded
+ * </pre>
+ */
+final class PendingCall {
+    enum Phase {
+        IDLE,
+        WAITING,
+        WOKEN,
+        DONE,
+        RETIRED
+    }
+
+    /** What is to be run. */
+    sealed interface Work {}
+
+    /** @param nowMillis the processing-time timers that are due by then go before it, and no later ones */
+    record OfEvent(InputBatch batch, int index, long nowMillis) implements Work {
+        long offset() {
+            return batch.records().offsets()[index];
+        }
+
+        /** A copy of the record's own key, which a stage that keeps no state has nowhere else. */
+        Optional<ByteBuffer> recordKey() {
+            int start = batch.records().keyStarts()[index];
+            int length = batch.records().keyLengths()[index];
+            return length < 0
+                    ? Optional.empty()
+                    : Optional.of(
+                            ByteBuffer.wrap(Arrays.copyOfRange(batch.records().data(), start, start + length)));
+        }
+    }
+
+    record OfTimer(KeyedTimer timer, long nowMillis) implements Work {}
+
+    /** What the pending calls of one key share. */
+    static final class Key {
+        final CachedKey cached;
+
+        /** That of its first call, which is charged for keeping it in the cache. */
+        final RunAheadBudget.Share share;
+
+        /** In log order. */
+        final Deque<PendingCall> events = new ArrayDeque<>(2);
+
+        int calls;
+
+        /** How many of its calls have retired. A call that began at a lower count has read the past. */
+        int version;
+
+        /** Whether one of its calls has missed, so that later ones are worth running just to load what they read. */
+        boolean misses;
+
+        Key(CachedKey cached, RunAheadBudget.Share share) {
+            this.cached = cached;
+            this.share = share;
+        }
+    }
+
+    final Key key;
+    final Work work;
+    final long rank;
+    final RunAheadBudget.Share share;
+
+    /** The one that the job sees. */
+    long watermark;
+
+    Phase phase = Phase.IDLE;
+
+    @Nullable
+    JobCall<?, ?> call;
+
+    Outcome outcome = Outcome.DONE;
+
+    /** The key's version when it was last started. */
+    int version;
+
+    /** How often it has been started. It also tells the answer to an earlier attempt from one to this. */
+    int attempts;
+
+    /** Whether it has yet to be next of its key, so that this attempt is shown no state. */
+    boolean peeks;
+
+    /** Whether it has run to its end, so that its pages are loaded. */
+    boolean hasEnded;
+
+    /** Whether it has made a request. Nothing can then go before it, even if its range forgets how it knew that. */
+    boolean hasAsked;
+
+    /** Whether its range has been blocked since it began. If it throws, that may be for the same cause, which may be over. */
+    boolean predatesBlock;
+
+    /** Whether a request of this attempt has failed across a pause of the process, so that it must start afresh. */
+    boolean wasPaused;
+
+    /** Whether it waits to be started ahead of its turn. */
+    boolean isQueued;
+
+    long chargedBytes;
+
+    PendingCall(Key key, Work work, long watermark, long rank, RunAheadBudget.Share share) {
+        this.key = key;
+        this.work = work;
+        this.watermark = watermark;
+        this.rank = rank;
+        this.share = share;
+    }
+
+    boolean hasFailed() {
+        return phase == Phase.DONE && outcome instanceof Outcome.Failed;
+    }
+
+    boolean isStale() {
+        return phase != Phase.IDLE && (wasPaused || version != key.version);
+    }
+}

@@ -1,0 +1,225 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.RunAheadBudget;
+import dev.tidewater.engine.worker.call.ServiceRequests;
+import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
+import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One range's {@link PendingCall}s, and the order in which they will have their turns.
+ *
+ * <p>That order is the log's, with each due timer before the next event. Which timers are due depends on two clocks, so this
+ * class also holds the clocks still wherever their moving would put a timer before a call that is already under way.
+ */
+final class PendingCalls {
+    private static final Comparator<PendingCall> TIMERS_IN_TURN = Comparator.<PendingCall>comparingLong(
+                    pending -> ((OfTimer) pending.work).timer().timer().atMillis())
+            .thenComparingInt(pending -> KeyGroups.of(pending.key.cached.hash()));
+
+    private final InputQueue input;
+    private final @Nullable RangeTimers timers;
+    private final ServiceRequests services;
+    private final boolean isKeyed;
+
+    /** Timers are found late and go first, so they must not depend on what the events behind them leave. */
+    final RunAheadBudget.Share eventShare;
+
+    final RunAheadBudget.Share timerShare;
+
+    private final Deque<PendingCall> events = new ArrayDeque<>();
+    private final Map<KeyedTimer, PendingCall> byTimer = new LinkedHashMap<>();
+    private final IdentityHashMap<CachedKey, PendingCall.Key> keys = new IdentityHashMap<>();
+
+    /** The same for a stage that keeps no state, where one cached key stands for all. */
+    private final Map<ByteBuffer, PendingCall.Key> recordKeys = new HashMap<>();
+
+    private long lastEventOffset = -1;
+    private long latestNowMillis;
+
+    /** While any processing-time timer is pending, both clocks stand where they were when the first was added. */
+    private int processingTimers;
+
+    private long frozenWatermark;
+    private long frozenNowMillis;
+
+    PendingCalls(TaskContext workshop, InputQueue input, @Nullable RangeTimers timers) {
+        this.input = input;
+        this.timers = timers;
+        this.services = workshop.services();
+        this.isKeyed = workshop.stages().of(input.range().partition()).isKeyed();
+        this.eventShare = workshop.facilities().memory().runAhead().newShare();
+        this.timerShare = workshop.facilities().memory().runAhead().newShare();
+    }
+
+    boolean isEmpty() {
+        return events.isEmpty() && byTimer.isEmpty();
+    }
+
+    int timerCount() {
+        return byTimer.size();
+    }
+
+    boolean hasProcessingTimers() {
+        return processingTimers > 0;
+    }
+
+    long lastEventOffset() {
+        return lastEventOffset;
+    }
+
+    /** Event-time timers up to this go before the next event. */
+    long watermark() {
+        return processingTimers > 0 ? frozenWatermark : input.watermark();
+    }
+
+    /** Processing-time timers up to this go before the next event. */
+    long nowMillis(long wallMillis) {
+        if (processingTimers > 0) {
+            return frozenNowMillis;
+        }
+        return events.isEmpty() ? wallMillis : ((OfEvent) events.getFirst().work).nowMillis();
+    }
+
+    /** That of the event at the head of the input, if it has one. */
+    @Nullable
+    PendingCall ofNextEvent() {
+        PendingCall first = events.peekFirst();
+        return first != null && ((OfEvent) first.work).offset() == input.position() ? first : null;
+    }
+
+    @Nullable
+    PendingCall of(KeyedTimer timer) {
+        return byTimer.isEmpty() ? null : byTimer.get(timer);
+    }
+
+    List<PendingCall> all() {
+        return Stream.concat(events.stream(), byTimer.values().stream()).toList();
+    }
+
+    /** The timers of one domain that are not under way, about in the order of their turns. */
+    List<PendingCall> idleTimers(Timer.Domain domain) {
+        List<PendingCall> idle = new ArrayList<>();
+        byTimer.forEach((timer, pending) -> {
+            if (pending.phase == PendingCall.Phase.IDLE && timer.timer().domain() == domain) {
+                idle.add(pending);
+            }
+        });
+        idle.sort(TIMERS_IN_TURN);
+        return idle;
+    }
+
+    /** Events must be added in order. */
+    PendingCall addEvent(CachedKey key, InputBatch batch, int index, long watermark, long nowMillis) {
+        // The time of day can jump back.
+        latestNowMillis = Math.max(nowMillis, events.isEmpty() ? nowMillis(nowMillis) : latestNowMillis);
+        OfEvent event = new OfEvent(batch, index, latestNowMillis);
+        PendingCall pending = add(key, event, watermark, eventShare);
+        lastEventOffset = event.offset();
+        events.add(pending);
+        pending.key.events.add(pending);
+        return pending;
+    }
+
+    /** @param watermark the one that the job is to see */
+    PendingCall addTimer(CachedKey key, KeyedTimer timer, long watermark, long nowMillis) {
+        if (isInProcessingTime(timer)) {
+            frozenWatermark = watermark();
+            frozenNowMillis = nowMillis(nowMillis);
+            processingTimers++;
+        }
+        PendingCall pending = add(key, new OfTimer(timer, nowMillis), watermark, timerShare);
+        byTimer.put(timer, pending);
+        return pending;
+    }
+
+    /** Events must be removed in order. */
+    void remove(PendingCall pending) {
+        switch (pending.work) {
+            case OfEvent _ -> {
+                events.removeFirst();
+                pending.key.events.removeFirst();
+            }
+            case OfTimer timer -> {
+                byTimer.remove(timer.timer());
+                processingTimers -= isInProcessingTime(timer.timer()) ? 1 : 0;
+            }
+        }
+        if (--pending.key.calls == 0) {
+            if (keys.remove(pending.key.cached) != null) {
+                pending.key.share.release(pending.key.cached);
+            }
+            recordKeyOf(pending.work).ifPresent(recordKeys::remove);
+            pending.key.cached.setRetained(false);
+        }
+    }
+
+    /** Makes all that has been started on a key stale, and returns its next event. */
+    @Nullable
+    PendingCall onKeyChanged(CachedKey key, @Nullable PendingCall retired) {
+        PendingCall.Key shared = keys.get(key);
+        if (shared == null) {
+            return retired == null ? null : retired.key.events.peekFirst();
+        }
+        shared.version++;
+        return shared.events.peekFirst();
+    }
+
+    /** Whether nothing else can run on a call's key before its turn. */
+    boolean isNextOfItsKey(PendingCall pending) {
+        CachedKey key = pending.key.cached;
+        return switch (pending.work) {
+            case OfEvent event ->
+                pending.key.events.getFirst() == pending
+                        && (timers == null || !timers.mayHaveDue(key, pending.watermark, event.nowMillis()));
+            case OfTimer timer -> Objects.requireNonNull(timers).isNextOf(key, timer.timer(), watermark());
+        };
+    }
+
+    static boolean isInProcessingTime(KeyedTimer timer) {
+        return timer.timer().domain() == Timer.Domain.PROCESSING_TIME;
+    }
+
+    private Optional<ByteBuffer> recordKeyOf(PendingCall.Work work) {
+        return !isKeyed && work instanceof OfEvent event ? event.recordKey() : Optional.empty();
+    }
+
+    /** In a stage with no state no call becomes stale, but the records of one key still keep their order. */
+    private PendingCall add(CachedKey key, PendingCall.Work work, long watermark, RunAheadBudget.Share share) {
+        Optional<ByteBuffer> recordKey = recordKeyOf(work);
+        PendingCall.Key shared = recordKey.isPresent() ? recordKeys.get(recordKey.get()) : keys.get(key);
+        if (shared == null) {
+            shared = new PendingCall.Key(key, share);
+            if (recordKey.isPresent()) {
+                recordKeys.put(recordKey.get(), shared);
+            }
+            if (isKeyed) {
+                keys.put(key, shared);
+                share.retain(key);
+            }
+        }
+        shared.calls++;
+        key.setRetained(true);
+        share.add(1, 0);
+        return new PendingCall(shared, work, watermark, services.nextRank(), share);
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.input.InputBatch;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the key of each of a range's records, and tells which records have none that belongs here. */
+final class RangeKeys {
+    /** Stands for every key of a stage that keeps no state. */
+    private static final byte[] NO_KEY = {};
+
+    private final JobCall<?, ?> call;
+    private final RangeCache cache;
+    private final int partition;
+    private final IntToLongFunction watermarkOfHash;
+
+    RangeKeys(JobCall<?, ?> call, RangeCache cache, int partition, IntToLongFunction watermarkOfHash) {
+        this.call = call;
+        this.cache = cache;
+        this.partition = partition;
+        this.watermarkOfHash = watermarkOfHash;
+    }
+
+    /** Null for a record that the job's function is not called for. */
+    @Nullable
+    CachedKey keyIfCallable(InputBatch batch, int index) {
+        Records records = batch.records();
+        if (records.isOversized(index)) {
+            return null;
+        }
+        if (!call.isKeyed()) {
+            return cache.key(NO_KEY);
+        }
+        return hasKey(records, index) && !isMisplaced(records, index)
+                ? cache.key(
+                        batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index])
+                : null;
+    }
+
+    boolean hasKey(Records records, int index) {
+        return records.keyLengths()[index] >= (call.stage().isInternal() ? 0 : 1);
+    }
+
+    /**
+     * A merged range can have keys that are ahead of its own watermark. This is as of the epoch's start, since a commit's watermark moves
+     * on while that of the pending timers stands still.
+     */
+    long leastWatermarkOf(CachedKey key) {
+        return watermarkOfHash.applyAsLong(key.hash());
+    }
+
+    private boolean isMisplaced(Records records, int index) {
+        return call.partitionOf(records.data(), records.keyStarts()[index], records.keyLengths()[index]) != partition;
+    }
+}

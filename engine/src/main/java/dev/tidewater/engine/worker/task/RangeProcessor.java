@@ -1,0 +1,504 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.StateNote;
+import dev.tidewater.engine.storage.schema.UndeclaredStates;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.commit.ChangedCells;
+import dev.tidewater.engine.worker.commit.CommitDraft;
+import dev.tidewater.engine.worker.commit.DeadLetterWriter;
+import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.metrics.LatencyLog;
+import dev.tidewater.engine.worker.metrics.Sampler;
+import dev.tidewater.engine.worker.migration.RangeState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one epoch's events strictly in order, with the timers that are due before each. The calls themselves may run out of
+ * order, which is the {@link CallWindow}'s business. When the next one has to wait, the loop runs other ranges.
+ */
+public final class RangeProcessor {
+
+    private static final int EVENTS_PER_TURN = 1024;
+    private static final int EVENTS_PER_CLOCK_READING = 16;
+
+    private final TaskContext workshop;
+    private final StoredPosition stored = new StoredPosition();
+    private final Loop loop;
+    private final TermCounters tally;
+    private final Sampler sampler;
+    private final DeadLetterWriter rejects;
+    private final InputQueue input;
+    private final RangeState state;
+    private final RangeCache cache;
+    private final RangeKeys keys;
+    private final CallWindow window;
+    private final LoadMeter load;
+    private final Blockage blockage;
+    private final ChangedCells changes;
+    private final UndeclaredStates.OfRange undeclared;
+    private final @Nullable RangeTimers timers;
+    private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
+
+    /** The nonces of the skips of timers since the last commit was sealed. */
+    private final List<Long> skippedTimers = new ArrayList<>();
+
+    private Checkpoint sealed;
+    private Checkpoint counted;
+    private boolean stopped;
+    private boolean leftOut;
+    private long stopOffset;
+    private long stopWatermark;
+
+    RangeProcessor(TaskContext workshop, Checkpoint start, InputQueue input, RangeState state) {
+        this.workshop = workshop;
+        this.sealed = start;
+        this.loop = workshop.facilities().ports().loop();
+        this.tally = workshop.facilities().tally();
+        this.sampler = workshop.pulse().sampler();
+        int partition = start.range().partition();
+        JobTopology layout = workshop.stages().layout();
+        JobCall<?, ?> call = workshop.stages().of(partition);
+        this.rejects = new DeadLetterWriter(call.stage(), layout.locate(partition), workshop.draft(), tally);
+        this.input = input;
+        this.state = state;
+        this.cache = state.cache();
+        this.changes = new ChangedCells(cache, workshop.draft());
+        this.timers = layout.hasTimers(partition)
+                ? new RangeTimers(workshop, start.range().slice(), cache, changes)
+                : null;
+        this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
+        this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
+        this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
+        this.load = new LoadMeter(start.range().slice(), loop.nanos());
+        this.counted = start;
+        this.blockage = new Blockage(workshop.facilities(), start);
+        workshop.skips().onInherited(start.skippedTimers());
+    }
+
+    public RangeState state() {
+        return state;
+    }
+
+    public UndeclaredStates.OfRange undeclared() {
+        return undeclared;
+    }
+
+    /** Returns whether it could go on at once. */
+    boolean process(long deadlineNanos) {
+        if (input.isBlocked() || awaitsTables()) {
+            return false;
+        }
+        if (!input.isEmpty()) {
+            InputBatch batch = input.headBatch();
+            long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
+            workshop.pulse().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            workshop.pulse().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
+        }
+        boolean more = applyEvents(deadlineNanos);
+        if (input.isEmpty()) {
+            window.forgetLastEvent();
+        }
+        if (timers != null) {
+            timers.deleteFired();
+        }
+        if (input.position() != sealed.offset()
+                || !changes.isEmpty()
+                || input.awaitsCommit()
+                || unsealedFutureRecord().isPresent()) {
+            workshop.committer().commitSoon();
+        }
+        return window.runAhead(deadlineNanos) || more;
+    }
+
+    /** Whether the step's time was up before it could do anything, when it was last asked to process. */
+    boolean wasLeftOut() {
+        return leftOut;
+    }
+
+    public boolean hasUnsealedWrites() {
+        return !changes.isEmpty();
+    }
+
+    void tick() {
+        state.tick();
+        load.tick(loop.nanos());
+        if (!input.isEmpty() && !blockage.isBlocked()) {
+            workshop.facilities()
+                    .pacer()
+                    .onQueueing(loop.nanos() - input.headBatch().readNanos(), state.isServed());
+        }
+    }
+
+    void stop() {
+        stopOffset = position();
+        stopWatermark = watermark();
+        stopped = true;
+        window.close();
+    }
+
+    Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
+        long offset = position();
+        long watermark = watermark();
+        List<LeaderEpochEnd> readEnds = input.readEnds();
+        boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
+        Optional<FutureRecord> future = unsealedFutureRecord();
+        // Only restatements carry it. An earlier time is still true of a later offset.
+        long unreadSinceMillis = input.unreadSinceMillis(offset);
+        if (sealed.unreadSinceMillis() == 0 && unreadSinceMillis != 0) {
+            workshop.committer().restateSoon();
+        }
+        if (offset == sealed.offset()
+                && watermark == sealed.watermark()
+                && changes.isEmpty()
+                && !firstSight
+                && future.isEmpty()) {
+            sealed = sealed.withUnreadSince(unreadSinceMillis);
+            return Optional.empty();
+        }
+        List<Long> skipped = List.copyOf(skippedTimers);
+        skippedTimers.clear();
+        Checkpoint before = sealed;
+        List<StateNote> notes = undeclared.drain();
+        sealed = sealed.advancedTo(offset, watermark)
+                .withReadEnds(readEnds.stream())
+                .afterSkipping(skipped)
+                .stoppingBefore(future.stream())
+                .noting(notes)
+                .withUnreadSince(unreadSinceMillis);
+        byte[] groups = changes.drain();
+        if (groups.length > 0) {
+            workshop.facilities().shelf().uploadPace().onChanges(groups.length);
+            state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
+            stored.onChange(commit, before, state.lineage());
+        }
+        boolean beforeLanding = groups.length > 0 && !state.hasLanded();
+        workshop.committer().afterNextCommit(() -> {
+            counted = counted.advancedTo(offset, watermark);
+            tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
+        });
+        return Optional.of(
+                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes));
+    }
+
+    private Optional<FutureRecord> unsealedFutureRecord() {
+        return input.futureRecord().filter(record -> !sealed.futureRecords().contains(record));
+    }
+
+    /** As of the last commit sealed. */
+    Checkpoint checkpoint() {
+        return state.lineage().describe(sealed);
+    }
+
+    /** The latest checkpoint that needs no journal. There is none until it has saved what it inherited. */
+    public Optional<Checkpoint> storedCheckpoint() {
+        return stored.find(sealed, state.lineage());
+    }
+
+    /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
+    public long firedThrough() {
+        return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
+    }
+
+    /** No crash can take this back, so even a stale read may go by it. */
+    public long committedWatermarkOf(int hash) {
+        return counted.watermarkOf(hash);
+    }
+
+    /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
+    public ReadAnswer answer(Optional<byte[]> view, int hash, boolean countedOnly) {
+        return new ReadAnswer(
+                view,
+                sealed.epoch(),
+                countedOnly ? counted.offsetOf(hash) : Math.max(position(), sealed.offsetOf(hash)));
+    }
+
+    RangeStatus status() {
+        Optional<LoopingCall> looping = window.looping();
+        return new RangeStatus(
+                sealed.range(),
+                sealed.epoch(),
+                state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
+                counted.offset(),
+                input.reportedLag(counted.offset()),
+                Optional.of(firedThrough()).filter(millis -> millis != WatermarkRule.NONE),
+                load.rates(),
+                state.lineage().bytes(),
+                state.bytesLeft(),
+                blockage.problem().or(input::problem).or(state::problem).or(() -> looping.map(LoopingCall::problem)),
+                blockage.site().or(() -> looping.map(LoopingCall::site)),
+                waitsFor(),
+                0,
+                input.reading());
+    }
+
+    private Optional<Wait> waitsFor() {
+        if (blockage.isBlocked()) {
+            return Optional.of(Wait.CALL);
+        }
+        if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
+            return Optional.of(Wait.TABLE);
+        }
+        if (window.awaited() != null) {
+            return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
+        }
+        if (!input.isEmpty()) {
+            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
+            return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
+        }
+        return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    /** It may begin a load of timers, and say so only when it is asked again. */
+    private boolean hasTimerDue() {
+        return timers != null && timers.firstDue(input.watermark(), nowMillis()).isPresent();
+    }
+
+    private boolean awaitsTables() {
+        return workshop.inputs().layout().awaitsTables(sealed.range().partition());
+    }
+
+    private long nowMillis() {
+        return workshop.stages().clock().nowMillis();
+    }
+
+    private long position() {
+        return stopped ? stopOffset : input.position();
+    }
+
+    private long watermark() {
+        return stopped ? stopWatermark : input.watermark();
+    }
+
+    private boolean applyEvents(long deadlineNanos) {
+
+        leftOut = false;
+        if (blockage.isResting()) {
+            return false;
+        }
+        long wallMillis = timers == null ? 0 : nowMillis();
+        for (int events = 0; window.awaited() == null; events++) {
+            long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
+            boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);
+            if (!timersFirst && input.isEmpty()) {
+                break;
+            }
+            // Also after the first, so that a run of slow calls gives the loop back after each.
+            boolean readsClock = events == 1 || events % EVENTS_PER_CLOCK_READING == 0;
+            boolean turnIsOver = events == EVENTS_PER_TURN
+                    || workshop.committer().isTurnOver()
+                    || (readsClock && loop.nanos() > deadlineNanos);
+            if (turnIsOver || !workshop.committer().hasRoom()) {
+                leftOut = turnIsOver && events == 0;
+                return turnIsOver;
+            }
+            if (events % EVENTS_PER_CLOCK_READING == 0 && !input.isEmpty()) {
+                cache.warm(nextHashes, input.peekHashes(nextHashes));
+            }
+            if (!(timersFirst ? fireNext(nowMillis) : applyNext(nowMillis))) {
+                return false;
+            }
+            blockage.clear();
+        }
+        return false;
+    }
+
+    private boolean applyNext(long nowMillis) {
+        if (!apply(input.headBatch(), input.headIndex(), nowMillis)) {
+            return false;
+        }
+        load.count(input.headBatch().hashes()[input.headIndex()]);
+        if (sampler.wantsThisEvent()) {
+            sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
+        }
+        input.removeHead();
+        tally.events++;
+        return true;
+    }
+
+    /** Returns whether the event is done with. */
+    private boolean apply(InputBatch batch, int index, long nowMillis) {
+        Records records = batch.records();
+        if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOfHead())) {
+            return skipOrBlock(records, index);
+        }
+        if (records.isOversized(index)) {
+            return reject(records, index, DeadLetterWriter.OVERSIZED);
+        }
+        CachedKey key = keys.keyIfCallable(batch, index);
+        if (key == null) {
+            return keys.hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
+        }
+        boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
+            case Outcome.Done _ -> accept(key);
+            case Outcome.Waits _ -> false;
+            case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
+            case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
+            case Outcome.Rejected(String reason) ->
+                reject(
+                        records,
+                        index,
+                        input.headRaisesWatermark() ? reason + DeadLetterWriter.RAISED_WATERMARK : reason);
+            case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
+        };
+        if (done) {
+            window.endTurn(key, false);
+        }
+        return done;
+    }
+
+    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one. */
+    private boolean isLateAndGivenUp(Records records, int index) {
+        JobTopology layout = workshop.inputs().layout();
+        int partition = sealed.range().partition();
+        return layout.inputs()
+                        .get(layout.stageOf(partition))
+                        .state()
+                        .dropsLateAt(layout.locate(partition).index(), records.offsets()[index])
+                && Envelope.holdsEvent(records, index)
+                && Envelope.timestampOf(records, index) <= input.watermark();
+    }
+
+    private boolean skipOrBlock(Records records, int index) {
+        Optional<Remedy.SkipRecord> skip = workshop.skips().find(siteOfHead());
+        if (skip.isEmpty()) {
+            return blockOnHang(siteOfHead());
+        }
+        window.skipEvent();
+        return !skip.get().deadLetter() || reject(records, index, Skips.REASON);
+    }
+
+    private boolean onMisplaced(InputBatch batch, int index) {
+        return input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
+    }
+
+    /** Returns whether to go on. */
+    private boolean fireNext(long nowMillis) {
+        RangeTimers own = Objects.requireNonNull(timers);
+        Optional<KeyedTimer> due = own.firstDue(window.watermark(), nowMillis);
+        if (due.isEmpty()) {
+            return !own.mayBeDue(window.watermark(), nowMillis);
+        }
+        Timer timer = due.get().timer();
+        CachedKey key = cache.key(due.get().key());
+        if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()))) {
+            return skipOrBlock(key, due.get());
+        }
+        switch (window.fire(key, due.get(), nowMillis)) {
+            case Outcome.Done _, Outcome.Late _ -> {
+                // First, since the call may have set the same timer again.
+                own.onFired(key, due.get());
+                accept(key);
+            }
+            case Outcome.Waits _ -> {
+                return false;
+            }
+            case Outcome.Rejected(String reason) -> {
+                if (!rejects.add(due.get(), input.position(), reason)) {
+                    return block(
+                            siteOf(due.get()),
+                            timer + " failed (" + reason + ") and no dead-letter topic can take it",
+                            null);
+                }
+                own.onFired(key, due.get());
+            }
+            case Outcome.Failed(Throwable error) -> {
+                return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
+            }
+        }
+        window.endTurn(key, true);
+        load.count(key.hash());
+        return true;
+    }
+
+    private boolean skipOrBlock(CachedKey key, KeyedTimer due) {
+        CallSite site = siteOf(due);
+        Optional<Remedy.SkipRecord> skip = workshop.skips().find(site);
+        if (skip.isEmpty()) {
+            return blockOnHang(site);
+        }
+        if (skip.get().deadLetter() && !rejects.add(due, input.position(), Skips.REASON)) {
+            return block(site, "no dead-letter topic can take " + due.timer(), null);
+        }
+        window.skip(due);
+        RangeTimers own = Objects.requireNonNull(timers);
+        own.onFired(key, due);
+        Optional.ofNullable(
+                        workshop.stages().of(sealed.range().partition()).stage().onTimer())
+                .flatMap(function -> function.successorOf(due.timer()))
+                .ifPresent(next -> own.write(key, next, true, Optional.empty()));
+        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
+        return true;
+    }
+
+    private boolean accept(CachedKey key) {
+        CommitDraft draft = workshop.draft();
+        long commit = draft.number();
+        JobCall<?, ?> done = window.headCall();
+        int group = changes.add(key, done.writes());
+        long upsert = draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit));
+        // Only a write of this commit keeps the key in the cache, and nothing else knows of an upsert that is held for
+        // it.
+        key.mark(commit, group, group >= 0 || key.isHolding() ? upsert : draft.settle(upsert));
+        if (timers != null) {
+            timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
+        }
+        if (!done.prefetches().isEmpty() && state.mayPrefetch()) {
+            cache.prefetch(key, done.prefetches());
+        }
+        return true;
+    }
+
+    private boolean reject(Records records, int index, String reason) {
+        if (!rejects.add(records, index, reason)) {
+            return block(siteOfHead(), "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
+        }
+        sampler.onRejected(sealed.range(), records, index, reason);
+        return true;
+    }
+
+    private CallSite siteOfHead() {
+        return workshop.stages()
+                .siteOf(sealed.range().partition(), input.headBatch().records().offsets()[input.headIndex()]);
+    }
+
+    private CallSite siteOf(KeyedTimer timer) {
+        return workshop.stages().siteOf(sealed.range().partition(), timer);
+    }
+
+    private boolean blockOnHang(CallSite site) {
+        return block(site, workshop.skips().hangAt(site).orElseThrow().explain(), null);
+    }
+
+    private boolean block(CallSite site, String why, @Nullable Throwable error) {
+        window.onBlocked();
+        blockage.block(site, input.position(), why, error);
+        return false;
+    }
+}

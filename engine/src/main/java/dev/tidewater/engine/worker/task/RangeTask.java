@@ -1,0 +1,390 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.UnreadTime;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.call.RecentFences;
+import dev.tidewater.engine.worker.commit.Participant;
+import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.migration.RangeState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch, from its grant until its frozen copy is dropped.
+ *
+ * <pre>
+ * WAITING   → OPEN       every predecessor is closed
+ * OPEN      → RELEASING  the grant names successors; it processes nothing more
+ * RELEASING → RELEASED   its keys have no request open, and its last checkpoint is sealed in a commit
+ * RELEASED  → CLOSED     that commit counts and the outputs up to it are published; successors are told
+ * </pre>
+ */
+public final class RangeTask implements Participant {
+
+    private static final int LAG_OF_A_BACKLOG = 4096;
+
+    /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
+    public record Handed(Checkpoint closing, Optional<Long> fencedNanos) {}
+
+    private enum Phase {
+        WAITING,
+        OPEN,
+        RELEASING,
+        RELEASED,
+        CLOSED
+    }
+
+    private final TaskContext workshop;
+    private final InputQueue input;
+    private final EpochLog log;
+    private final TaskPriority turn;
+    private Grant grant;
+    private Phase phase = Phase.WAITING;
+    private @Nullable RangeProcessor processor;
+    private boolean reportedLanded;
+    private boolean requestsHaveEnded;
+    private boolean leavesRequestsOpen;
+
+    /** What its checkpoint says of open requests, once it is released. */
+    private long closingRequestMillis;
+
+    public RangeTask(TaskContext workshop, Grant grant) {
+        this.workshop = workshop;
+        this.grant = grant;
+        this.turn = new TaskPriority(workshop.facilities().ports().loop().nanos());
+        this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
+        this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
+        Network network = workshop.facilities().ports().network();
+        grant.sources().forEach(source -> network.connect(source.address()));
+    }
+
+    public void update(Grant newGrant) {
+        if (grant.successors().isEmpty()) {
+            Network network = workshop.facilities().ports().network();
+            newGrant.successors().forEach(successor -> successor.address().ifPresent(network::connect));
+        }
+        grant = newGrant;
+        if (phase == Phase.WAITING && !grant.successors().isEmpty()) {
+            // It will process nothing, and after a reset its offsets are not even those of the topic that is read.
+            workshop.inputs().close(input);
+        }
+        if (processor != null) {
+            processor.state().update(grant);
+        }
+        releaseIfSucceeded();
+    }
+
+    public void beginIfReady(Map<Epoch, Handed> handovers) {
+        if (phase != Phase.WAITING) {
+            return;
+        }
+        List<Checkpoint> closings = grant.predecessors().stream()
+                .flatMap(predecessor -> predecessor
+                        .closing()
+                        .or(() -> Optional.ofNullable(handovers.get(predecessor.epoch()))
+                                .map(Handed::closing))
+                        .stream())
+                .toList();
+        if (closings.size() == grant.predecessors().size()) {
+            if (grant.sources().stream().anyMatch(source -> !handovers.containsKey(source.epoch()))) {
+                witness(CoverageMark.CLOSING_CAME_BY_CONTROLLER);
+            }
+            noteFences(closings, handovers);
+            begin(workshop.inputs()
+                    .layout()
+                    .startOf(grant.epoch(), grant.range(), closings)
+                    .withRequestMillis(0));
+        }
+    }
+
+    /** Returns whether it could go on at once. */
+    public boolean process(long nowNanos, long deadlineNanos) {
+        boolean more = phase == Phase.OPEN && processor().process(deadlineNanos);
+        if (!more || !processor().wasLeftOut()) {
+            turn.onTaken(nowNanos);
+        }
+        return more;
+    }
+
+    /** The lowest goes first; see {@link TaskPriority}. */
+    public long placeInBacklog(long nowNanos, int step) {
+        if (input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG) {
+            return turn.placeWhileKeepingUp(nowNanos);
+        }
+        InputBatch head = input.headBatch();
+        return turn.placeInBacklog(nowNanos, step, head.serial(), head.readNanos());
+    }
+
+    /** The age of the record that is next in turn. */
+    public long behindMillis(long nowMillis) {
+        if (phase != Phase.OPEN || input.isEmpty()) {
+            return 0;
+        }
+        long timestamp = input.headBatch().records().timestamps()[input.headIndex()];
+        return timestamp < 0 ? 0 : Math.max(0, nowMillis - timestamp);
+    }
+
+    public void tick() {
+        if (processor != null) {
+            processor.tick();
+            if (processor.state().hasLanded() && !reportedLanded && phase == Phase.OPEN) {
+                reportedLanded = true;
+                log.landed(processor.state().lineage().bytes());
+                workshop.reportSoon().run();
+            }
+        }
+    }
+
+    @Override
+    public Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
+        return phase == Phase.OPEN || phase == Phase.RELEASING
+                ? processor().seal(commit, seekOffset)
+                : Optional.empty();
+    }
+
+    @Override
+    public boolean sealRelease() {
+        boolean releases = phase == Phase.RELEASING && requestsHaveEnded;
+        if (releases) {
+            phase = Phase.RELEASED;
+            closingRequestMillis = leavesRequestsOpen
+                    ? requestMillis()
+                    : workshop.services().fences().boundMillis(range());
+        }
+        return releases;
+    }
+
+    @Override
+    public Optional<Checkpoint> restate() {
+        return processor == null || grant.closed() ? Optional.empty() : Optional.of(checkpoint());
+    }
+
+    @Override
+    public void close() {
+        phase = Phase.CLOSED;
+        Checkpoint closing = checkpoint();
+        log.released(grant, closing);
+        grant.successors().stream()
+                .flatMap(successor -> successor.address().stream())
+                .distinct()
+                .forEach(address -> workshop.facilities()
+                        .exchange()
+                        .send(
+                                address,
+                                new Message.Handover(
+                                        workshop.facilities().instance(),
+                                        closing,
+                                        workshop.services().fences().sinceMillis(grant.range()))));
+        workshop.reportSoon().run();
+    }
+
+    /** The controller has no more use for it. */
+    public void retire() {
+        log.retired();
+        drop();
+    }
+
+    public void drop() {
+        workshop.inputs().close(input);
+        if (processor != null) {
+            processor.stop();
+            processor.state().close();
+        }
+    }
+
+    /** Only an open epoch may answer reads: a released one would answer from the past. */
+    public Optional<RangeProcessor> whileOpen() {
+        return phase == Phase.OPEN ? Optional.of(processor()) : Optional.empty();
+    }
+
+    /** See {@link RangeProcessor#storedCheckpoint}. */
+    public Optional<Checkpoint> storedCheckpoint() {
+        return whileOpen()
+                .flatMap(RangeProcessor::storedCheckpoint)
+                .map(stored -> stored.withRequestMillis(requestMillis()));
+    }
+
+    public Optional<RangeState> frozenCopy() {
+        return phase == Phase.CLOSED ? Optional.of(processor().state()) : Optional.empty();
+    }
+
+    public Optional<Checkpoint> unloggedClosing() {
+        return phase == Phase.CLOSED ? restate() : Optional.empty();
+    }
+
+    public Epoch epoch() {
+        return grant.epoch();
+    }
+
+    public Range range() {
+        return grant.range();
+    }
+
+    public long bytesToMove() {
+        return switch (phase) {
+            case WAITING -> 0;
+            case OPEN -> processor().state().bytesLeft();
+            case RELEASING, RELEASED, CLOSED -> processor().state().lineage().bytes();
+        };
+    }
+
+    public Optional<RangeStatus> status() {
+        return switch (phase) {
+            case WAITING -> Optional.of(RangeStatus.waiting(grant.range(), grant.epoch()));
+            case OPEN -> Optional.of(processor().status());
+            case RELEASING, RELEASED, CLOSED -> Optional.empty();
+        };
+    }
+
+    /** What has only been queued counts as read, since it may be committed at any moment. */
+    public Stream<UnreadTime> unreadTimes() {
+        if (phase != Phase.OPEN) {
+            return Stream.empty();
+        }
+        return workshop.skips()
+                .inquiries()
+                .filter(call -> call.site()
+                        .equals(workshop.stages()
+                                .siteOf(range().partition(), call.site().offset())))
+                .filter(call -> !input.hasReadPast(call.site().offset()))
+                .map(call -> new UnreadTime(epoch(), call.inquiry()));
+    }
+
+    /** An owner that hands its keys over has waited for its requests. Any other may have been fenced. */
+    private void noteFences(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
+        RecentFences fences = workshop.services().fences();
+        fences.onBegun(grant.range(), closings.stream().flatMap(closing -> {
+            Handed handed = handovers.get(closing.epoch());
+            Optional<Long> fencedNanos = handed == null ? fences.lastNanos() : handed.fencedNanos();
+            return fencedNanos.map(nanos -> RecentFences.Fence.of(nanos, closing)).stream();
+        }));
+        workshop.services().lease().onBegun();
+    }
+
+    private Checkpoint checkpoint() {
+        boolean isReleased = phase == Phase.RELEASED || phase == Phase.CLOSED;
+        return processor().checkpoint().withRequestMillis(isReleased ? closingRequestMillis : requestMillis());
+    }
+
+    private long requestMillis() {
+        return Math.max(
+                workshop.services().lease().boundMillis(),
+                workshop.services().fences().boundMillis(range()));
+    }
+
+    private void begin(Checkpoint start) {
+        if (!start.leads().isEmpty()) {
+            witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
+        }
+        input.start(
+                start,
+                workshop.stages()
+                        .newWatermarkRule(start.range().partition(), workshop.committer()::counted, this::watched));
+        RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
+        processor = new RangeProcessor(workshop, start, input, state);
+        phase = Phase.OPEN;
+        log.begins(grant, start, state.bytesLeft());
+        // Whoever closes this term needs the epoch's checkpoint before any of its sections.
+        workshop.committer().restateSoon();
+        workshop.wake().run();
+        if (!grant.successors().isEmpty()) {
+            witness(CoverageMark.EMPTY_EPOCH_RELEASED);
+        }
+        releaseIfSucceeded();
+    }
+
+    /**
+     * A record that is skipped by force gives no time, and nor does one that hung before any range had read its time. Either could otherwise
+     * stop every range of its partition. Until that is settled the range waits before the record, since all must agree on the watermark.
+     */
+    private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
+        int partition = grant.range().partition();
+        Skips skips = workshop.skips();
+        return new BoundedLateness.Timestamps() {
+            @Override
+            public long of(Records records, int index) {
+                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index))
+                        ? WatermarkRule.NONE
+                        : workshop.running().timeOf(timestamps, partition, records, index);
+            }
+
+            @Override
+            public boolean isPaused(Records records, int index) {
+                return !skips.isEmpty() && skips.pausesTime(siteOf(records, index));
+            }
+        };
+    }
+
+    private CallSite siteOf(Records records, int index) {
+        return workshop.stages().siteOf(grant.range().partition(), records.offsets()[index]);
+    }
+
+    private void releaseIfSucceeded() {
+        if (!grant.successors().isEmpty()) {
+            release();
+        }
+    }
+
+    /** Ends the epoch, if it is open, with the next commit after its requests to services have ended. */
+    public void release() {
+        if (phase == Phase.OPEN) {
+            phase = Phase.RELEASING;
+            processor().stop();
+            processor().state().freeze();
+            workshop.inputs().close(input);
+            leavesRequestsOpen = staysHere() || endsWithItsTerm();
+            if (leavesRequestsOpen) {
+                onRequestsEnded();
+            } else {
+                workshop.services().whenNoneIsOpen(grant.range(), this::onRequestsEnded);
+            }
+        }
+    }
+
+    /** A term keeps its own requests in order, whichever of its ranges makes them. */
+    private boolean staysHere() {
+        Optional<Address> here = Optional.of(workshop.facilities().exchange().address());
+        return !grant.successors().isEmpty()
+                && grant.successors().stream()
+                        .allMatch(successor -> successor.address().equals(here));
+    }
+
+    /**
+     * The journal is being replaced, and a request is open. No restart could end a wait for it without repeating results, so the next
+     * owner waits for it, as after a fence.
+     */
+    private boolean endsWithItsTerm() {
+        return grant.successors().isEmpty() && workshop.services().hasOpen(grant.range());
+    }
+
+    private void onRequestsEnded() {
+        requestsHaveEnded = true;
+        workshop.committer().restateNow();
+    }
+
+    private RangeProcessor processor() {
+        return Objects.requireNonNull(processor);
+    }
+
+    private void witness(CoverageMark rare) {
+        workshop.facilities().ports().witness().saw(rare);
+    }
+}

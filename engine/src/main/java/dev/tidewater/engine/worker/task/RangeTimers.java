@@ -1,0 +1,159 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.TimerHold;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.cache.WriteSet;
+import dev.tidewater.engine.worker.call.TimerChanges;
+import dev.tidewater.engine.worker.commit.ChangedCells;
+import dev.tidewater.engine.worker.commit.CommitDraft;
+import dev.tidewater.engine.worker.timers.TimerQueue;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch's timers: writes their cells, and says which is to fire next. */
+final class RangeTimers {
+    private static final byte[] EMPTY = {};
+
+    private final RangeCache cache;
+    private final ChangedCells changes;
+    private final CommitDraft draft;
+    private final TimerQueue eventTime;
+    private final TimerQueue processingTime;
+    private final WriteSet writes = new WriteSet();
+
+    /** The last of a row of timers of one grain and domain that have fired, and whose cells are yet to be deleted. */
+    private @Nullable KeyedTimer lastFired;
+
+    private int lastFiredGrain;
+
+    RangeTimers(TaskContext workshop, Slice slice, RangeCache cache, ChangedCells changes) {
+        this.cache = cache;
+        this.changes = changes;
+        this.draft = workshop.draft();
+        TimeOfDay clock = workshop.stages().clock();
+        this.eventTime = new TimerQueue(cache, slice, Timer.Domain.EVENT_TIME, clock, workshop.wake());
+        this.processingTime = new TimerQueue(cache, slice, Timer.Domain.PROCESSING_TIME, clock, workshop.wake());
+    }
+
+    /** While this is so, no event may be applied. */
+    boolean mayBeDue(long watermark, long nowMillis) {
+        return isPending(watermark) || processingTime.earliestMillis() <= nowMillis;
+    }
+
+    /** Empty if it has turned out that none is due, or if that is not known until a load has ended. */
+    Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
+        Optional<KeyedTimer> due = eventTime.firstDue(watermark);
+        if (due.isPresent()) {
+            return due;
+        }
+        // Asked even while the others are loading, so that a new owner waits for both domains at once.
+        due = processingTime.firstDue(nowMillis);
+        return isPending(watermark) ? Optional.empty() : due;
+    }
+
+    /** The highest time, up to the watermark, through which every timer has fired. */
+    long firedThrough(long watermark) {
+        return isPending(watermark) ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1 : watermark;
+    }
+
+    /** Whether one of a key's timers may fire before an event that has this watermark and time. */
+    boolean mayHaveDue(CachedKey key, long watermark, long nowMillis) {
+        return mayHaveEventTimeDue(key, watermark)
+                || (processingTime.earliestMillis() <= nowMillis
+                        && processingTime.mayHaveBefore(
+                                key, KeyedTimer.boundAfter(Timer.Domain.PROCESSING_TIME, nowMillis)));
+    }
+
+    /** Whether a timer is sure to be the next thing that runs on its key. One in processing time must be due. */
+    boolean isNextOf(CachedKey key, KeyedTimer timer, long watermark) {
+        Timer.Domain domain = timer.timer().domain();
+        boolean itsDomainIsNext = domain == Timer.Domain.EVENT_TIME
+                ? timer.timer().atMillis() <= watermark
+                : !mayHaveEventTimeDue(key, watermark);
+        return itsDomainIsNext && !agendaOf(domain).mayHaveBefore(key, timer.name());
+    }
+
+    /** See {@link TimerQueue#lookAhead}. */
+    void lookAhead(Timer.Domain domain, long limitMillis, Predicate<KeyedTimer> taker) {
+        TimerQueue agenda = agendaOf(domain);
+        if (agenda.earliestMillis() <= limitMillis) {
+            agenda.lookAhead(limitMillis, taker);
+        }
+    }
+
+    /** @param nowMillis timers up to this may be under way already, and none can be held before those */
+    void write(CachedKey key, TimerChanges ofOneCall, long nowMillis) {
+        if (!ofOneCall.isEmpty()) {
+            ofOneCall.forEach((timer, set) ->
+                    write(key, timer, set, timer.atMillis() > nowMillis ? ofOneCall.holdOf(timer) : Optional.empty()));
+        }
+    }
+
+    /** Takes the timer that was first off the agenda. {@link #deleteFired} must follow before the next commit is sealed. */
+    void onFired(CachedKey key, KeyedTimer timer) {
+        int grain = KeyGroups.of(key.hash());
+        Timer.Domain domain = timer.timer().domain();
+        if (lastFired != null
+                && (grain != lastFiredGrain || domain != lastFired.timer().domain())) {
+            deleteFired();
+        }
+        lastFired = timer;
+        lastFiredGrain = grain;
+        agendaOf(domain).onRemoved(grain, timer.name());
+    }
+
+    /** One range deletion serves for a whole row of timers, and spares each new owner reading past all that ever fired. */
+    void deleteFired() {
+        if (lastFired != null) {
+            writes.clear();
+            writes.deleteRange(KeyedTimer.boundBefore(lastFired.timer().domain()), CellNames.after(lastFired.name()));
+            addWrites(lastFiredGrain);
+            lastFired = null;
+        }
+    }
+
+    private void addWrites(int grain) {
+        CachedKey holder = cache.key(KeyGroups.keyOf(grain));
+        holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
+    }
+
+    void write(CachedKey key, Timer timer, boolean set, Optional<TimerHold> hold) {
+        byte[] name = new KeyedTimer(key.bytes(), timer).name();
+        int grain = KeyGroups.of(key.hash());
+        if (lastFired != null && CellNames.compare(name, lastFired.name()) <= 0) {
+            // Left until later, the deletion might take this timer too.
+            deleteFired();
+        }
+        writes.clear();
+        writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
+        addWrites(grain);
+        TimerQueue agenda = agendaOf(timer.domain());
+        if (set) {
+            agenda.onSet(grain, name, hold);
+        } else {
+            agenda.onRemoved(grain, name);
+        }
+    }
+
+    private boolean mayHaveEventTimeDue(CachedKey key, long watermark) {
+        return isPending(watermark)
+                && eventTime.mayHaveBefore(key, KeyedTimer.boundAfter(Timer.Domain.EVENT_TIME, watermark));
+    }
+
+    private TimerQueue agendaOf(Timer.Domain domain) {
+        return domain == Timer.Domain.EVENT_TIME ? eventTime : processingTime;
+    }
+
+    private boolean isPending(long watermark) {
+        return eventTime.earliestMillis() <= watermark;
+    }
+}

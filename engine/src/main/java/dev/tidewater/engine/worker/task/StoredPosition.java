@@ -1,0 +1,44 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.worker.lsm.RangeManifest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/** Knows how far into the input a range's runs reach: to where it stood before its oldest change that is only in the journal. */
+final class StoredPosition {
+    private record Before(long commit, Checkpoint position) {}
+
+    private final Deque<Before> unsaved = new ArrayDeque<>();
+
+    void onChange(long commit, Checkpoint before, RangeManifest lineage) {
+        unsaved.add(new Before(commit, before));
+        forgetSaved(lineage);
+    }
+
+    Optional<Checkpoint> find(Checkpoint sealed, RangeManifest lineage) {
+        if (lineage.hasInheritedSpans()) {
+            return Optional.empty();
+        }
+        forgetSaved(lineage);
+        Checkpoint position = unsaved.isEmpty() ? sealed : unsaved.getFirst().position();
+        // A working set may hold later writes than the runs do.
+        List<SstView> layers = lineage.layers().stream()
+                .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
+                .toList();
+        return Optional.of(position.withLineage(layers, List.of()));
+    }
+
+    private void forgetSaved(RangeManifest lineage) {
+        long oldest = lineage.recent().isEmpty()
+                ? Long.MAX_VALUE
+                : lineage.recent().iterator().next().commit();
+        while (!unsaved.isEmpty() && unsaved.getFirst().commit() < oldest) {
+            unsaved.removeFirst();
+        }
+    }
+}

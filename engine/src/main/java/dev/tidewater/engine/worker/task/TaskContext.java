@@ -1,0 +1,29 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.worker.call.RunningCall;
+import dev.tidewater.engine.worker.call.ServiceRequests;
+import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.commit.CommitDraft;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.input.InputFetcher;
+import dev.tidewater.engine.worker.metrics.LatencyLog;
+import dev.tidewater.engine.worker.migration.TermContext;
+
+/**
+ * What the ranges of one term process with.
+ *
+ * @param wake asks for another step soon
+ * @param reportSoon tells the controller before the next heartbeat would
+ */
+public record TaskContext(
+        TermContext facilities,
+        Stages stages,
+        ServiceRequests services,
+        LatencyLog pulse,
+        InputFetcher inputs,
+        CommitDraft draft,
+        Committer committer,
+        Skips skips,
+        RunningCall running,
+        Runnable wake,
+        Runnable reportSoon) {}

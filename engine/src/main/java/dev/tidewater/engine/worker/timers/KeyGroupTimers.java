@@ -1,0 +1,213 @@
+package dev.tidewater.engine.worker.timers;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.TimerHold;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.LoadedPages;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The first few timers of one grain and domain, copied from its cells.
+ *
+ * <p>{@code near} holds exactly the timers whose names are before {@code horizon}. Of the rest it knows nothing.
+ */
+final class KeyGroupTimers {
+    /** Not counting those that have been shown to a look ahead, which bounds them itself. */
+    static final int MOST_NEAR = 64;
+
+    private static final int READ_BYTES = 512;
+
+    /** A new owner waits for the first load of every grain, and a small cache drops what is not needed soon. */
+    private static final int MIN_LOAD_BYTES = 2 << 10;
+
+    /** Loads grow while a look ahead is running through the grain. */
+    private static final int LOAD_BYTES_PER_SHOWN = 64;
+
+    /** A hold goes by another clock than timers do, so it is looked at again this often. */
+    private static final long HOLD_RECHECK_MILLIS = 1_000;
+
+    private final RangeCache cache;
+    private final byte[] key;
+    private final byte[] end;
+    private final List<byte[]> near = new ArrayList<>();
+
+    /** Of those that are near. */
+    private final TreeMap<byte[], TimerHold> holds = new TreeMap<>(CellNames::compare);
+
+    /** A grain's timers fire in order, so all of them wait while the first is held. */
+    private long restsUntilMillis = Long.MIN_VALUE;
+
+    private byte[] horizon;
+    private boolean loading;
+
+    /** How many of the first have been shown. */
+    private int shown;
+
+    KeyGroupTimers(RangeCache cache, int grain, Timer.Domain domain) {
+        this.cache = cache;
+        this.key = KeyGroups.keyOf(grain);
+        this.horizon = KeyedTimer.boundBefore(domain);
+        this.end = CellNames.endOfState(horizon);
+    }
+
+    long earliestMillis() {
+        return Math.max(millisAt(0), restsUntilMillis);
+    }
+
+    boolean knowsFirst() {
+        return !near.isEmpty();
+    }
+
+    byte[] first() {
+        return near.getFirst();
+    }
+
+    /** Returns whether the first timer, which is due by its time, has a hold. That is then either ended or waited for. */
+    boolean checkHold(long nowMillis, TimeOfDay clock) {
+        TimerHold hold = holds.get(first());
+        if (hold == null) {
+            return false;
+        }
+        long leftMillis = hold.millisLeftAt(clock.latestMillis());
+        if (leftMillis > 0) {
+            restsUntilMillis = nowMillis + Math.min(leftMillis, HOLD_RECHECK_MILLIS);
+        } else {
+            // Its call may now start, and must then have its turn whatever the clocks do.
+            holds.remove(first());
+        }
+        return true;
+    }
+
+    /** A look ahead does not pass a timer that may yet be held. */
+    long unshownMillis() {
+        return !holds.isEmpty() && unshownCount() > 0 && holds.containsKey(firstUnshown())
+                ? Long.MAX_VALUE
+                : Math.max(millisAt(shown), restsUntilMillis);
+    }
+
+    int unshownCount() {
+        return near.size() - shown;
+    }
+
+    byte[] firstUnshown() {
+        return near.get(shown);
+    }
+
+    void onShown() {
+        shown++;
+    }
+
+    /** Returns whether that changes what it knows. */
+    boolean onSet(byte[] name, Optional<TimerHold> hold) {
+        if (CellNames.compare(name, horizon) >= 0) {
+            return false;
+        }
+        boolean hadHold = (hold.isPresent() ? holds.put(name, hold.get()) : holds.remove(name)) != null;
+        int found = find(name);
+        if (found < 0) {
+            near.add(-1 - found, name);
+            shown = Math.min(shown, -1 - found);
+            trim();
+        }
+        return found < 0 || hadHold != hold.isPresent();
+    }
+
+    /** Returns whether that changes what it knows. */
+    boolean onRemoved(byte[] name) {
+        int found = find(name);
+        if (found >= 0) {
+            holds.remove(near.remove(found));
+            shown -= found < shown ? 1 : 0;
+        }
+        return found >= 0;
+    }
+
+    /** Moves the horizon on until it has passed so many timers that are not shown yet. If that needs a load, it goes on after that. */
+    void readOn(int timers, Runnable onLoaded) {
+        while (unshownCount() < timers && !isAtEnd()) {
+            CachedKey cached = cache.key(key);
+            PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
+            if (!cache.knows(cached, LoadedPages.NONE, query)) {
+                load(cached, timers, onLoaded);
+                return;
+            }
+            cache.answer(cached, LoadedPages.NONE, query, 0).forEach(this::take);
+        }
+    }
+
+    /** Whether a key may have a timer whose name is before a bound. */
+    boolean mayHaveBefore(byte[] timerKey, byte[] bound) {
+        if (!isAtEnd() && CellNames.compare(horizon, bound) < 0) {
+            return true;
+        }
+        int found = find(bound);
+        return near.subList(0, found < 0 ? -1 - found : found).stream()
+                .anyMatch(name -> Arrays.equals(KeyedTimer.named(name).key(), timerKey));
+    }
+
+    /** As {@link Collections#binarySearch}. The timer that fires is the first. */
+    @SuppressWarnings("ReferenceEquality")
+    private int find(byte[] name) {
+        return knowsFirst() && first() == name ? 0 : Collections.binarySearch(near, name, CellNames::compare);
+    }
+
+    /** No timer from this place on is before that time. */
+    private long millisAt(int index) {
+        if (index < near.size()) {
+            return KeyedTimer.timeOf(near.get(index));
+        }
+        return isAtEnd() ? Long.MAX_VALUE : KeyedTimer.timeOf(horizon);
+    }
+
+    private void load(CachedKey cached, int timers, Runnable onLoaded) {
+        if (!loading) {
+            loading = true;
+            int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN;
+            cache.load(cached, new PageQuery(key, horizon, end, bytes), () -> {
+                loading = false;
+                // At once, since a small cache might drop the pages before the range's next turn.
+                readOn(timers, onLoaded);
+                onLoaded.run();
+            });
+        }
+    }
+
+    private void take(Page page) {
+        // An earlier page of the row may have been trimmed, and then this one does not follow on.
+        if (CellNames.compare(page.from(), horizon) != 0) {
+            return;
+        }
+        CellReader cells = new CellReader().reset(page.cells());
+        while (cells.next()) {
+            near.add(cells.copyName());
+            TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength())
+                    .ifPresent(hold -> holds.put(near.getLast(), hold));
+        }
+        horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
+        trim();
+    }
+
+    private void trim() {
+        while (unshownCount() > MOST_NEAR) {
+            horizon = near.removeLast();
+            holds.remove(horizon);
+        }
+    }
+
+    private boolean isAtEnd() {
+        return CellNames.compare(horizon, end) >= 0;
+    }
+}

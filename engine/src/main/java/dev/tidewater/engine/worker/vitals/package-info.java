@@ -1,4 +1,0 @@
-/**
- * What a worker measures of itself, for operators and its log.
- */
-package dev.tidewater.engine.worker.vitals;

@@ -1,0 +1,103 @@
+package dev.tidewater.engine.controller.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.port.memory.MemoryLog;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.worker.migration.ManualLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class StageTrimmerTest {
+    private static final String BETWEEN_STAGES = "tidewater.job.to.sums";
+    private static final JobTopology LAYOUT = new JobTopology(
+            "job",
+            List.of(
+                    new JobTopology.Input("first", "in", 1, false),
+                    new JobTopology.Input("sums", BETWEEN_STAGES, 1, false)),
+            List.of());
+    private static final Slice LOWER = new Slice(Slice.ALL.from(), 1 << 20);
+    private static final Slice UPPER = new Slice(1 << 20, Slice.ALL.until());
+
+    private final ManualLoop loop = new ManualLoop();
+    private final List<String> trims = new ArrayList<>();
+
+    /** One record was written each day for the last 100 days. */
+    private final MemoryLog log = new MemoryLog(loop, 1, _ -> false) {
+        @Override
+        public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+            then.accept(Result.ok(100 - Duration.ofMillis(nowMillis() - millis).toDays()));
+        }
+
+        @Override
+        public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
+            trims.add(partition.topic() + " to " + offset);
+        }
+    };
+
+    private final StageTrimmer trimmer = new StageTrimmer(
+            new Ports(loop, log, null, null, null, null, new Random(1)), new Topics("job"), Runnable::run);
+
+    @Test
+    void whatTheSlowestRangeHasNotReadStaysHoweverOldItIs() {
+        trimmer.trimIfDue(LAYOUT, List.of(at(1, LOWER, 100), at(1, UPPER, 20)));
+        assertThat(trims).containsExactly(BETWEEN_STAGES + " to 20");
+    }
+
+    @Test
+    void whatHasBeenReadStaysForAWeekAndAnInputIsNeverTrimmed() {
+        trimmer.trimIfDue(LAYOUT, List.of(at(0, Slice.ALL, 100), at(1, Slice.ALL, 100)));
+        assertThat(trims).containsExactly(BETWEEN_STAGES + " to 93");
+    }
+
+    @Test
+    void nothingGoesWhileSomeKeysHaveNoCheckpoint() {
+        trimmer.trimIfDue(LAYOUT, List.of(at(1, UPPER, 100)));
+        assertThat(trims).isEmpty();
+    }
+
+    @Test
+    void nothingGoesByAnOffsetFromBeforeAReset() {
+        InputState.Reset reset = new InputState.Reset(0, new Epoch(2), 0, Long.MAX_VALUE, 0);
+        JobTopology layout = LAYOUT.with(1, new InputState(TopicId.UNKNOWN, List.of(), List.of(), List.of(reset)));
+        trimmer.trimIfDue(layout, List.of(at(1, Slice.ALL, 100)));
+        assertThat(trims).isEmpty();
+    }
+
+    @Test
+    void itTrimsOnceInEachInterval() {
+        trimmer.trimIfDue(LAYOUT, List.of(at(1, Slice.ALL, 1)));
+        trimmer.trimIfDue(LAYOUT, List.of(at(1, Slice.ALL, 2)));
+        loop.runFor(StageTrimmer.INTERVAL.toNanos());
+        trimmer.trimIfDue(LAYOUT, List.of(at(1, Slice.ALL, 3)));
+        assertThat(trims).containsExactly(BETWEEN_STAGES + " to 1", BETWEEN_STAGES + " to 3");
+    }
+
+    @Test
+    void aLeaderThatWakesFromALongPauseDoesNotTrimWhateverHasTheNameByThen() {
+        List<Runnable> confirmed = new ArrayList<>();
+        new StageTrimmer(new Ports(loop, log, null, null, null, null, new Random(1)), new Topics("job"), confirmed::add)
+                .trimIfDue(LAYOUT, List.of(at(1, Slice.ALL, 20)));
+        loop.runFor(Duration.ofMinutes(1).toNanos());
+        confirmed.getFirst().run();
+        assertThat(trims).isEmpty();
+    }
+
+    private static Checkpoint at(int partition, Slice slice, long offset) {
+        return Checkpoint.empty(new Epoch(1), new Range(partition, slice), offset);
+    }
+}

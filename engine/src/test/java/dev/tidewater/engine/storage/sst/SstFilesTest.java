@@ -1,0 +1,241 @@
+package dev.tidewater.engine.storage.sst;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.memory.MemoryDisk;
+import dev.tidewater.engine.port.memory.MemoryStore;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.sst.SstFiles.Extent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** What reads cost and how much they say. {@link RunModelTest} checks that what they say is true. */
+class SstFilesTest {
+    private static final int KEYS = 200;
+    private static final int SLOTS = 1000;
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final MemoryStore store = new MemoryStore();
+    private final SstFiles files = new SstFiles(disk, store, 1024, 1 << 20);
+    private final Random random = new Random(1);
+
+    @Test
+    void aColdReadCostsRootIndexAndBlockAndIsThenCached() throws IOException {
+        List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        files.forget("history");
+        for (int round = 0; round < 2; round++) {
+            Page page = files.read(layers, Cells.point("key-7", Cells.name("slots", 500)));
+            assertThat(Cells.describe(page)).hasSize(1);
+            assertThat(files.storeReads()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aSmallCacheForgetsTheOldestBlocks() throws IOException {
+        List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        SstFiles remote = new SstFiles(new MemoryDisk(), store, 1024, 16 << 10);
+        for (int key = 0; key < KEYS; key++) {
+            remote.read(layers, Cells.point("key-" + key, Cells.name("slots", 500)));
+        }
+        long before = remote.storeReads();
+        remote.read(layers, Cells.point("key-" + (KEYS - 1), Cells.name("slots", 500)));
+        assertThat(remote.storeReads()).isEqualTo(before);
+        remote.read(layers, Cells.point("key-0", Cells.name("slots", 500)));
+        assertThat(remote.storeReads()).isGreaterThan(before);
+    }
+
+    @Test
+    void layersWithoutTheStateCostNoRead() throws IOException {
+        List<SstView> layers = List.of(foldAllKeys("heads", "head", 1), foldAllKeys("history", "slots", SLOTS));
+        assertThat(readsOfEachKey(layers, Cells.name("slots", 500))).isBetween(KEYS, KEYS + 5);
+    }
+
+    @Test
+    void aPointReadStopsAtTheNewestLayerThatHasTheCell() throws IOException {
+        List<SstView> layers = List.of(foldAllKeys("new", "head", 1), foldAllKeys("old", "head", 1));
+        assertThat(readsOfEachKey(layers, Cells.name("head", 0))).isEqualTo(KEYS);
+    }
+
+    @Test
+    void aWholeKeyIsOneRead() throws IOException {
+        List<SstView> layers = List.of(fold("big", List.of(Cells.group("key", randomCells("slots", SLOTS)))));
+        files.read(layers, Cells.point("key", Cells.name("slots", 0)));
+        int before = disk.reads();
+        Page page = files.read(layers, Cells.restOfState("key", CellNames.startOf("slots"), 1 << 20));
+        assertThat(Cells.describe(page)).hasSize(SLOTS);
+        assertThat(disk.reads() - before).isOne();
+    }
+
+    @Test
+    void anUnknownKeyHasNothing() throws IOException {
+        List<SstView> layers = List.of(foldAllKeys("heads", "head", 1));
+        assertThat(files.read(layers, Cells.point("unknown", Cells.name("head", 0))))
+                .isSameAs(Page.NOTHING);
+    }
+
+    @Test
+    void aKeysValuesAreReadWithoutItsEntriesAndANewKeyIsKnownToHaveNeither() throws IOException {
+        NavigableMap<byte[], byte[]> cells = randomCells("slots", SLOTS);
+        cells.put(CellNames.startOf("head"), new byte[] {1});
+        List<byte[]> sections = List.of(Cells.group("key", cells));
+        SstFile values =
+                files.fold("values", ColumnFamily.VALUES, Slice.ALL, sections).orElseThrow();
+        List<SstView> layers = List.of(fold("entries", sections), new SstView(values, Slice.ALL));
+        assertThat(values.size()).isLessThan(200);
+
+        assertThat(files.read(layers, Cells.point("new", CellNames.startOf("head"))))
+                .isSameAs(Page.NOTHING);
+        files.forget("entries");
+        assertThat(files.load(layers, Cells.point("key", CellNames.startOf("head")), true))
+                .isNotEmpty();
+        assertThat(files.load(layers, Cells.point("key", Cells.name("slots", 5)), true))
+                .isEmpty();
+        assertThat(files.storeReads()).isZero();
+    }
+
+    @Test
+    void aMissPastTheLastCellProvesTheRestOfTheStateAbsent() throws IOException {
+        List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        byte[] name = Cells.name("slots", SLOTS);
+        assertThat(files.read(layers, Cells.point("key-7", name)).until()).isEqualTo(CellNames.endOfState(name));
+    }
+
+    @Test
+    void aLongStretchOfDeletionsIsOneStep() throws IOException {
+        SstView old = fold("old", List.of(Cells.group("key", randomCells("slots", 50_001))));
+        SstView deletions = fold("new", List.of(Cells.group("key", Cells.filled("slots", 0, 50_000, null))));
+        int before = disk.reads();
+        Page page = files.read(List.of(deletions, old), Cells.restOfState("key", CellNames.startOf("slots"), 128));
+        assertThat(Cells.describe(page)).hasSize(1);
+        assertThat(disk.reads() - before).isLessThan(50);
+    }
+
+    @Test
+    void aReadPassesOverRunsWhoseNamesLieElsewhere() throws IOException {
+        List<SstView> layers = new ArrayList<>();
+        for (int day = 0; day < 8; day++) {
+            layers.addFirst(fold(
+                    "day" + day,
+                    List.of(Cells.group("key", Cells.filled("slots", 96 * day, 96 * day + 96, new byte[10])))));
+        }
+        PageQuery query = Cells.restOfState("key", Cells.name("slots", 200), 64);
+        files.read(layers, query);
+        int before = disk.reads();
+
+        assertThat(files.read(layers, query).cells()).isNotEmpty();
+        assertThat(disk.reads() - before).isOne();
+    }
+
+    @Test
+    void aReadPassesOverRunsThatOnlyTrimOneEndOfAMapAndAddToTheOther() throws IOException {
+        List<SstView> layers = new ArrayList<>();
+        layers.add(fold("history", List.of(Cells.group("key", Cells.filled("slots", 0, 500, new byte[10])))));
+        for (int step = 0; step < 8; step++) {
+            NavigableMap<byte[], byte[]> cells = Cells.filled("slots", 500 + step, 501 + step, new byte[10]);
+            cells.put(Cells.name("slots", step), null);
+            layers.addFirst(fold("step" + step, List.of(Cells.group("key", cells))));
+        }
+        PageQuery query = Cells.restOfState("key", Cells.name("slots", 100), 64);
+        files.read(layers, query);
+        int before = disk.reads();
+
+        assertThat(files.read(layers, query).cells()).isNotEmpty();
+        assertThat(disk.reads() - before).isOne();
+    }
+
+    @Test
+    void aMergeThatDropsEverythingWritesNoFile() throws IOException {
+        SstView old = fold("old", List.of(Cells.group("key", randomCells("slots", 9))));
+        SstView deletions = fold("new", List.of(Cells.group("key", Cells.filled("slots", 0, 9, null))));
+        assertThat(files.merge("merged", List.of(deletions, old), true, () -> false))
+                .isEmpty();
+        assertThat(files.merge("merged", List.of(deletions), true, () -> false)).isEmpty();
+        assertThat(disk.list()).containsExactly("new", "old");
+    }
+
+    @Test
+    void aCancelledMergeLeavesNoFile() throws IOException {
+        List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        assertThatIOException()
+                .isThrownBy(() ->
+                        files.merge("merged", layers, false, () -> disk.list().contains("merged")))
+                .withMessageContaining("cancelled");
+        assertThat(disk.list()).containsExactly("history");
+    }
+
+    @Test
+    void halfASliceNeedsAboutHalfOfTheFile() throws IOException {
+        SstFile run = foldAllKeys("history", "slots", SLOTS).run();
+        SstView half = new SstView(run, new Slice(0, Keys.HASH_LIMIT / 2));
+        Extent root = SstFiles.rootOf(run);
+        long needed = SstFiles.extentsOf(half, disk.read("history", root.position(), root.length()), 4096).stream()
+                .mapToLong(Extent::length)
+                .sum();
+        assertThat(needed).isBetween(run.size() * 4 / 10, run.size() * 6 / 10);
+        assertThat(half.bytes()).isBetween(run.size() / 2, run.size() / 2 + 1);
+    }
+
+    @Test
+    void markedSlicesCoverALayerTogether() {
+        SstFile run = new SstFile("run", 100, 10, Slice.ALL, ColumnFamily.ENTRIES);
+        files.markLocal(new SstView(run, new Slice(0, 10)));
+        files.markLocal(new SstView(run, new Slice(20, 30)));
+        assertThat(files.isLocal(new SstView(run, new Slice(5, 25)))).isFalse();
+        files.markLocal(new SstView(run, new Slice(10, 20)));
+        assertThat(files.isLocal(new SstView(run, new Slice(5, 25)))).isTrue();
+        assertThat(files.isLocal(new SstView(run, new Slice(5, 31)))).isFalse();
+    }
+
+    @Test
+    void repetitiveValuesAreCompressed() throws IOException {
+        SstView layer = fold("zeros", List.of(Cells.group("key", Cells.filled("slots", 0, 1000, new byte[100]))));
+        assertThat(layer.run().size()).isLessThan(30_000);
+    }
+
+    /** The disk reads for one cell of each key, once the indexes are cached. */
+    private int readsOfEachKey(List<SstView> layers, byte[] name) throws IOException {
+        int before = 0;
+        for (int round = 0; round < 2; round++) {
+            before = disk.reads();
+            for (int key = 0; key < KEYS; key++) {
+                assertThat(Cells.describe(files.read(layers, Cells.point("key-" + key, name))))
+                        .hasSize(1);
+            }
+        }
+        return disk.reads() - before;
+    }
+
+    private SstView foldAllKeys(String name, String state, int count) throws IOException {
+        List<byte[]> sections = new ArrayList<>();
+        for (int key = 0; key < KEYS; key++) {
+            sections.add(Cells.group("key-" + key, randomCells(state, count)));
+        }
+        return fold(name, sections);
+    }
+
+    private NavigableMap<byte[], byte[]> randomCells(String state, int count) {
+        NavigableMap<byte[], byte[]> cells = Cells.none();
+        for (int subKey = 0; subKey < count; subKey++) {
+            byte[] value = new byte[10];
+            random.nextBytes(value);
+            cells.put(Cells.name(state, subKey), value);
+        }
+        return cells;
+    }
+
+    private SstView fold(String name, List<byte[]> sections) throws IOException {
+        SstFile run =
+                files.fold(name, ColumnFamily.ENTRIES, Slice.ALL, sections).orElseThrow();
+        store.upload(name, disk, run.size());
+        return new SstView(run, Slice.ALL);
+    }
+}
