@@ -11,6 +11,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulator can replay the engine only if all that varies from run to run reaches it through its ports. */
 class ArchitectureTest {
@@ -74,6 +76,29 @@ class ArchitectureTest {
     @Test
     void hasNoCyclesAmongItsPackages() {
         slices().matching("dev.tidewater.engine.(**)").should().beFreeOfCycles().check(ENGINE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "worker, time journal protocol storage port keyspace wire",
+        "controller, time journal protocol storage port keyspace wire",
+        "time, protocol storage port keyspace wire",
+        "journal, protocol storage port keyspace wire",
+        "protocol, storage port keyspace wire",
+        "storage, port keyspace wire",
+        "port, wire",
+        "keyspace, wire",
+        "wire, wire"
+    })
+    void aLayerImportsOnlyTheLayersBelowIt(String layer, String below) {
+        String allowed = layer + "|" + below.replace(' ', '|');
+        noClasses()
+                .that()
+                .resideInAPackage("dev.tidewater.engine." + layer + "..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("dev\\.tidewater\\.engine\\.(?!(" + allowed + ")\\.).*")
+                .check(ENGINE);
     }
 
     @Test

@@ -13,8 +13,8 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
-import dev.tidewater.engine.journal.output.OutputTopic;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Settings;
 
 /**
@@ -62,7 +62,7 @@ final class DryCall implements Context {
                 + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
         emittedBytes += bytes;
         // No topic's setting lets these pass.
-        if (bytes > OutputTopic.MAX_RECORD_BYTES || emittedBytes > 4L * Settings.MOST_EVENT_BYTES) {
+        if (bytes > OutputLimits.MAX_RECORD_BYTES || emittedBytes > 4L * Settings.MOST_EVENT_BYTES) {
             throw new BadRecordException("its output is too large");
         }
     }

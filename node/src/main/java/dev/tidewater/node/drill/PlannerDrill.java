@@ -4,6 +4,7 @@ import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.placement.Planner;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -44,11 +45,11 @@ public final class PlannerDrill {
 
     private static Holding measured(Placement placement) {
         double share = (double) placement.range().slice().width() / Slice.ALL.width();
-        long bucketRate = Math.round(share * PARTITION_RATE / Holding.LOAD_BUCKETS);
+        long bucketRate = Math.round(share * PARTITION_RATE / LoadBuckets.COUNT);
         return new Holding(
                 placement.range(),
                 Optional.of(placement.owner()),
-                Collections.nCopies(Holding.LOAD_BUCKETS, bucketRate),
+                Collections.nCopies(LoadBuckets.COUNT, bucketRate),
                 Math.round(share * PARTITION_BYTES));
     }
 }

@@ -38,7 +38,7 @@ public final class Suite implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "NAME",
-            description = "Only the classes that have this in their full name, such as ChaosIT or engine.state."
+            description = "Only the classes that have this in their full name, such as ChaosIT or worker.cache."
                     + " 'unit' names those that start no cluster and search no seeds.")
     private List<String> names = new ArrayList<>();
 

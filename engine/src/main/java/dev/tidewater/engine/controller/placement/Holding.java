@@ -1,7 +1,7 @@
 package dev.tidewater.engine.controller.placement;
 
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.List;
 import java.util.Optional;
@@ -10,14 +10,7 @@ import java.util.Optional;
  * A range as the planner sees it.
  *
  * @param owner empty if its owner is gone
- * @param load recent events a second in each of {@link #LOAD_BUCKETS} equal parts of the range's slice; empty if unknown
+ * @param load recent events a second in each of {@link LoadBuckets#COUNT} equal parts of the range's slice; empty if unknown
  * @param bytes the size of its state
  */
-public record Holding(Range range, Optional<Term> owner, List<Long> load, long bytes) {
-    public static final int LOAD_BUCKETS = 32;
-
-    /** The bucket that a hash of the slice counts in. */
-    public static int bucketOf(Slice slice, int hash) {
-        return (int) ((long) (hash - slice.from()) * LOAD_BUCKETS / slice.width());
-    }
-}
+public record Holding(Range range, Optional<Term> owner, List<Long> load, long bytes) {}

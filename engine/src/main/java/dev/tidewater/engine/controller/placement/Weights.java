@@ -2,6 +2,7 @@ package dev.tidewater.engine.controller.placement;
 
 import dev.tidewater.engine.controller.placement.Profile.Segment;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import java.util.ArrayList;
@@ -81,7 +82,7 @@ final class Weights {
         }
         Slice slice = holding.range().slice();
         double usual = median(holding.load());
-        for (int bucket = 0; bucket < Holding.LOAD_BUCKETS; bucket++) {
+        for (int bucket = 0; bucket < LoadBuckets.COUNT; bucket++) {
             int from = bucketStart(slice, bucket);
             int until = bucketStart(slice, bucket + 1);
             if (from < until) {
@@ -144,9 +145,9 @@ final class Weights {
         return (double) sorted[sorted.length / 2];
     }
 
-    /** The inverse of {@link Holding#bucketOf}. */
+    /** The inverse of {@link LoadBuckets#of}. */
     private static int bucketStart(Slice slice, int bucket) {
-        return slice.from() + (int) Math.ceilDiv((long) bucket * slice.width(), Holding.LOAD_BUCKETS);
+        return slice.from() + (int) Math.ceilDiv((long) bucket * slice.width(), LoadBuckets.COUNT);
     }
 
     private static double rate(Holding holding) {

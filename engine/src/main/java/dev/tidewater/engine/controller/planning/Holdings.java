@@ -8,6 +8,7 @@ import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -68,7 +69,7 @@ final class Holdings {
     /** Estimates a new epoch from those that it is about to succeed, and returns the bytes that change worker. */
     long expect(ControlEvent.Move move) {
         Slice slice = move.range().slice();
-        long[] load = new long[Holding.LOAD_BUCKETS];
+        long[] load = new long[LoadBuckets.COUNT];
         long bytes = 0;
         long movedBytes = 0;
         for (EpochState tenure : state.currentIn(move.range()).toList()) {
@@ -78,9 +79,9 @@ final class Holdings {
             bytes += share;
             movedBytes += tenure.owner().equals(move.owner()) ? 0 : share;
             for (int bucket = 0; bucket < earlier.load().size(); bucket++) {
-                int middle = from.from() + (int) ((2L * bucket + 1) * from.width() / (2 * Holding.LOAD_BUCKETS));
+                int middle = from.from() + (int) ((2L * bucket + 1) * from.width() / (2 * LoadBuckets.COUNT));
                 if (slice.contains(middle)) {
-                    load[Holding.bucketOf(slice, middle)] += earlier.load().get(bucket);
+                    load[LoadBuckets.of(slice, middle)] += earlier.load().get(bucket);
                 }
             }
         }
@@ -98,7 +99,7 @@ final class Holdings {
     private Holding holdingOf(EpochState tenure) {
         Optional<Term> owner = Optional.of(tenure.owner()).filter(roster::isAlive);
         Optional<RangeStatus> reported =
-                roster.statusOf(tenure).filter(status -> status.load().size() == Holding.LOAD_BUCKETS);
+                roster.statusOf(tenure).filter(status -> status.load().size() == LoadBuckets.COUNT);
         if (reported.isPresent()) {
             known.put(
                     tenure.epoch(),

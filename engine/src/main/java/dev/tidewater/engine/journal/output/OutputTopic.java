@@ -1,6 +1,7 @@
 package dev.tidewater.engine.journal.output;
 
 import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,17 +9,11 @@ import java.util.OptionalLong;
 
 /** What a term knows of a topic that it writes: how large a batch it takes, and a recent end of each partition. */
 public final class OutputTopic {
-    /** The largest key, value and headers, together, that any output record may have, whatever its topic would take. */
-    public static final int MAX_RECORD_BYTES = recordBytesWithin(Topics.MAX_JOB_BATCH_BYTES);
-
-    private static final int BATCH_HEADER_BYTES = 64;
-    private static final int RECORD_FRAMING_BYTES = 32;
-
     private final String name;
     private final int partitions;
     private final Map<Integer, Position> floors = new HashMap<>();
     private int maxMessageBytes = Topics.MAX_JOB_BATCH_BYTES;
-    private int maxRecordBytes = MAX_RECORD_BYTES;
+    private int maxRecordBytes = OutputLimits.MAX_RECORD_BYTES;
     private OptionalLong stampLimitMillis = OptionalLong.empty();
     private boolean alsoInput;
     private boolean internal;
@@ -61,12 +56,12 @@ public final class OutputTopic {
 
     /** What a batch has room for, after its header. */
     int maxBatchBytes() {
-        return batchBytesWithin(maxMessageBytes);
+        return OutputLimits.batchBytesWithin(maxMessageBytes);
     }
 
     void setMaxMessageBytes(int bytes) {
         maxMessageBytes = Math.min(bytes, Topics.MAX_JOB_BATCH_BYTES);
-        maxRecordBytes = recordBytesWithin(maxMessageBytes);
+        maxRecordBytes = OutputLimits.recordBytesWithin(maxMessageBytes);
     }
 
     /** How old a stamp it takes, if that has been needed and so has been read. */
@@ -93,14 +88,5 @@ public final class OutputTopic {
 
     void setFloor(int partition, Position floor) {
         floors.put(partition, floor);
-    }
-
-    /** Leaves room for a broker that compresses the batch again and makes it slightly larger. */
-    private static int batchBytesWithin(int maxMessageBytes) {
-        return Math.max(0, maxMessageBytes - maxMessageBytes / 128 - BATCH_HEADER_BYTES);
-    }
-
-    private static int recordBytesWithin(int maxMessageBytes) {
-        return Math.max(0, batchBytesWithin(maxMessageBytes) - RECORD_FRAMING_BYTES);
     }
 }

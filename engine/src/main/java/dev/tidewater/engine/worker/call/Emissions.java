@@ -4,7 +4,7 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.journal.output.OutputTopic;
+import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.OutputBytes;
 import dev.tidewater.engine.worker.cache.Unencoded;
@@ -76,11 +76,11 @@ final class Emissions {
     /** A record that no setting would let pass is a bad one between stages or for a huge key, since any sender can cause it. */
     private RuntimeException tooLarge(Output<?, ?> output, int bytes, int maxBytes) {
         String what = "a record of " + bytes + " bytes is too large for " + output.topic();
-        if (bytes <= OutputTopic.MAX_RECORD_BYTES) {
+        if (bytes <= OutputLimits.MAX_RECORD_BYTES) {
             return new IllegalArgumentException(
                     what + ", whose max.message.bytes leaves room for " + maxBytes + "; raise that setting");
         }
-        String why = what + ": no output record may have more than " + OutputTopic.MAX_RECORD_BYTES;
+        String why = what + ": no output record may have more than " + OutputLimits.MAX_RECORD_BYTES;
         return output.isInternal() || hasHugeKey.getAsBoolean()
                 ? new BadRecordException(why)
                 : new IllegalArgumentException(why);

@@ -1,6 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Slice;
 import java.time.Duration;
 import java.util.Arrays;
@@ -12,8 +12,8 @@ final class LoadMeter {
     private static final double KEPT_EACH_PERIOD = 0.85;
 
     private final Slice slice;
-    private final long[] counts = new long[Holding.LOAD_BUCKETS];
-    private final double[] events = new double[Holding.LOAD_BUCKETS];
+    private final long[] counts = new long[LoadBuckets.COUNT];
+    private final double[] events = new double[LoadBuckets.COUNT];
     private double seconds;
     private long periodStartNanos;
 
@@ -23,7 +23,7 @@ final class LoadMeter {
     }
 
     void count(int hash) {
-        counts[Holding.bucketOf(slice, hash)]++;
+        counts[LoadBuckets.of(slice, hash)]++;
     }
 
     void tick(long nowNanos) {

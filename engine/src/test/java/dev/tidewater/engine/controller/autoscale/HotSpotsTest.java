@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.placement.Planner;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -101,11 +102,11 @@ class HotSpotsTest {
         List<Holding> holdings = new ArrayList<>();
         for (Placement placement : layout) {
             Slice slice = placement.range().slice();
-            long[] load = new long[Holding.LOAD_BUCKETS];
+            long[] load = new long[LoadBuckets.COUNT];
             long bytes = 0;
             for (int key = placement.range().partition(); key < KEYS; key += PARTITIONS) {
                 if (slice.contains(hashes[key])) {
-                    load[Holding.bucketOf(slice, hashes[key])] += rates.applyAsLong(key);
+                    load[LoadBuckets.of(slice, hashes[key])] += rates.applyAsLong(key);
                     bytes += 50_000;
                 }
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -154,10 +155,10 @@ class BalanceTest {
     }
 
     private static Holding wildlyMeasured(Range range, Random random) {
-        List<Long> load = new ArrayList<>(Collections.nCopies(Holding.LOAD_BUCKETS, 0L));
+        List<Long> load = new ArrayList<>(Collections.nCopies(LoadBuckets.COUNT, 0L));
         for (int key = random.nextInt(4); key > 0; key--) {
             int hash = random.nextInt(range.slice().from(), range.slice().until());
-            load.set(Holding.bucketOf(range.slice(), hash), 1L << random.nextInt(20));
+            load.set(LoadBuckets.of(range.slice(), hash), 1L << random.nextInt(20));
         }
         Optional<Term> owner = Optional.of(new Term(random.nextInt(10))).filter(_ -> random.nextInt(10) > 0);
         return new Holding(range, owner, random.nextInt(5) == 0 ? List.of() : load, 1L << random.nextInt(35));

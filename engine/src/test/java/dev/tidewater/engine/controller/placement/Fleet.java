@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -234,9 +235,9 @@ final class Fleet {
 
     private Holding measure(Placement placement) {
         Range range = placement.range();
-        double[] rates = new double[Holding.LOAD_BUCKETS];
+        double[] rates = new double[LoadBuckets.COUNT];
         Arrays.fill(rates, evenRate[range.partition()] * fraction(range) / rates.length);
-        keysOf(range).forEach((hash, rate) -> rates[Holding.bucketOf(range.slice(), hash)] += rate);
+        keysOf(range).forEach((hash, rate) -> rates[LoadBuckets.of(range.slice(), hash)] += rate);
         List<Long> load = IntStream.range(0, rates.length)
                 .mapToObj(i -> Math.max(
                         0, Math.round(rates[i] + random.nextGaussian() * Math.sqrt(rates[i] / secondsMeasured))))

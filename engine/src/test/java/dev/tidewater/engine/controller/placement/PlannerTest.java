@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -23,7 +24,7 @@ class PlannerTest {
     private static final Term B = new Term(2);
     private static final Term C = new Term(3);
     private static final int END = Keys.HASH_LIMIT;
-    private static final int BUCKET = END / Holding.LOAD_BUCKETS;
+    private static final int BUCKET = END / LoadBuckets.COUNT;
 
     /** Four takers of one partition in five would have the input read 1.6 times. */
     @ParameterizedTest
@@ -51,7 +52,7 @@ class PlannerTest {
 
     @Test
     void aSplitHalvesTheLoadAndGivesAPartToTheLeastLoadedWorker() {
-        List<Long> load = new ArrayList<>(Collections.nCopies(Holding.LOAD_BUCKETS, 1000L));
+        List<Long> load = new ArrayList<>(Collections.nCopies(LoadBuckets.COUNT, 1000L));
         Collections.fill(load.subList(0, 8), 3000L);
         List<Holding> holdings = List.of(
                 new Holding(Range.whole(0), Optional.of(A), load, 0), evenlyLoaded(1, B, 900), evenlyLoaded(2, C, 100));
@@ -62,8 +63,8 @@ class PlannerTest {
 
     @Test
     void aSplitGoesAroundAHotKeyAtEitherEnd() {
-        for (int hot : new int[] {0, Holding.LOAD_BUCKETS - 1}) {
-            List<Long> load = new ArrayList<>(Collections.nCopies(Holding.LOAD_BUCKETS, 0L));
+        for (int hot : new int[] {0, LoadBuckets.COUNT - 1}) {
+            List<Long> load = new ArrayList<>(Collections.nCopies(LoadBuckets.COUNT, 0L));
             load.set(hot, 5000L);
             List<Holding> holdings = List.of(new Holding(Range.whole(0), Optional.of(A), load, 0));
             assertThat(Planner.split(holdings, List.of(A, B), Range.whole(0)))
@@ -109,8 +110,7 @@ class PlannerTest {
     }
 
     private static Holding evenlyLoaded(int partition, Term owner, long rate) {
-        return new Holding(
-                Range.whole(partition), Optional.of(owner), Collections.nCopies(Holding.LOAD_BUCKETS, rate), 0);
+        return new Holding(Range.whole(partition), Optional.of(owner), Collections.nCopies(LoadBuckets.COUNT, rate), 0);
     }
 
     private static Holding held(int from, int until, Term owner, long bytes) {

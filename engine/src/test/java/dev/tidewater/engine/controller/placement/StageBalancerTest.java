@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ class StageBalancerTest {
     @Test
     void aWorkerWithAGiantKeyIsSparedTheOtherStage() {
         List<Holding> holdings = new ArrayList<>(onFiveWorkers());
-        List<Long> spike = new ArrayList<>(Collections.nCopies(Holding.LOAD_BUCKETS, 10L));
+        List<Long> spike = new ArrayList<>(Collections.nCopies(LoadBuckets.COUNT, 10L));
         spike.set(0, 100_000L);
         holdings.set(PARTITIONS, new Holding(Range.whole(PARTITIONS), Optional.of(new Term(1)), spike, 1 << 20));
 
@@ -59,7 +60,7 @@ class StageBalancerTest {
                 .mapToObj(partition -> new Holding(
                         Range.whole(partition),
                         Optional.of(new Term(1 + partition % 5)),
-                        Collections.nCopies(Holding.LOAD_BUCKETS, partition < PARTITIONS ? 40L : 10L),
+                        Collections.nCopies(LoadBuckets.COUNT, partition < PARTITIONS ? 40L : 10L),
                         partition < PARTITIONS ? 0 : 1 << 20))
                 .toList();
     }

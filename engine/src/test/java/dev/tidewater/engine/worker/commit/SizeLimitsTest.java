@@ -7,7 +7,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.CopyingCodec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.journal.output.OutputTopic;
+import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.call.Outcome;
@@ -58,7 +58,7 @@ class SizeLimitsTest {
 
     @Test
     void aTinyUpsertWithAHugeKeyPassesHotOrCold() {
-        String key = "k".repeat(OutputTopic.MAX_RECORD_BYTES - 1);
+        String key = "k".repeat(OutputLimits.MAX_RECORD_BYTES - 1);
 
         requireHotAndCold(Outcome.Done.class, context -> context.emit(upserts, key, new byte[1]));
     }
