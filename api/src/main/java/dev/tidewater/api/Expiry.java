@@ -1,7 +1,6 @@
 package dev.tidewater.api;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +78,7 @@ final class Expiry {
     }
 
     /** The states as they are really stored, so that an upgrade which adds or removes a time to live is refused. */
-    List<StateSpec> asStored(Collection<StateSpec> declared) {
+    List<StateSpec> asStored(List<StateSpec> declared) {
         return Stream.concat(declared.stream().filter(spec -> !rules.containsKey(spec.name())), storage.stream())
                 .toList();
     }

@@ -1,115 +1,191 @@
 package dev.tidewater.api;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A keyed function with its input and outputs. Its state and timers are its own.
- *
- * @param input a Kafka topic, or the name of an {@linkplain Output#internal internal} one
- * @param takesTombstones whether the function is given records with no value, as null
- * @param acceptsCompaction whether it goes on past records that compaction removed before they were read
- * @param deadLetterTopic where bad records go; without one, a bad record holds its range
- * @param warmsUp whether spare workers may run it on samples of the input
- * @param onLate each is given the events that go to the late topic
- * @param startsAfter the stages that must have caught up before this one does anything in a new job
- * @param needsWholeBacklog whether even what compaction removed from a new job's backlog is a loss
  */
-public record Stage<K, V>(
-        String name,
-        String input,
-        boolean isInternal,
-        Codec<K> keyCodec,
-        Codec<V> valueCodec,
-        Partitioner partitioner,
-        boolean takesTombstones,
-        boolean acceptsCompaction,
-        @Nullable EventTime<V> eventTime,
-        List<StateSpec> states,
-        List<Output<?, ?>> outputs,
-        @Nullable String deadLetterTopic,
-        OnFailure onFailure,
-        @Nullable View<K> view,
-        boolean warmsUp,
-        KeyedFunction<K, V> function,
-        @Nullable TimerFunction<K> onTimer,
-        List<KeyedFunction<K, V>> onLate,
-        List<String> startsAfter,
-        boolean needsWholeBacklog) {
+public final class Stage<K, V> {
+    private final StageParts<K, V> parts;
+    private final KeyedFunction<K, V> function;
 
-    public Stage {
-        startsAfter = List.copyOf(startsAfter);
-        states = List.copyOf(states);
-        outputs = List.copyOf(outputs);
-        if (states.stream().map(StateSpec::name).distinct().count() < states.size()) {
-            throw new IllegalArgumentException("stage " + name + " keeps two states of one name; rename one");
+    private Stage(StageParts<K, V> parts, KeyedFunction<K, V> function) {
+        this.parts = parts;
+        this.function = function;
+        if (parts.states.stream().map(StateSpec::name).distinct().count() < parts.states.size()) {
+            throw new IllegalArgumentException("stage " + parts.name + " keeps two states of one name; rename one");
         }
-        if (onFailure == OnFailure.DEAD_LETTER && deadLetterTopic == null) {
+        if (parts.onFailure == OnFailure.DEAD_LETTER && parts.deadLetterTopic == null) {
             throw new IllegalArgumentException(
-                    "failures of stage " + name + " go to dead letters, but it names no topic for them");
+                    "failures of stage " + parts.name + " go to dead letters, but it names no topic for them");
         }
-        if (isInternal && (eventTime != null || partitioner != Partitioner.MURMUR2)) {
-            throw new IllegalArgumentException("stage " + name
+        if (parts.isInternal && (parts.eventTime != null || parts.partitioner != Partitioner.MURMUR2)) {
+            throw new IllegalArgumentException("stage " + parts.name
                     + " reads an internal topic, so its event time and its partitioner are not for it to choose");
         }
-        if (partitioner == Partitioner.NONE && (onTimer != null || view != null)) {
-            throw new IllegalArgumentException("stage " + name
+        if (parts.partitioner == Partitioner.NONE && (parts.onTimer != null || parts.view != null)) {
+            throw new IllegalArgumentException("stage " + parts.name
                     + " reads a topic that is not partitioned by key, so it can have no timers and answer no reads");
         }
     }
 
+    public String name() {
+        return parts.name;
+    }
+
+    /** A Kafka topic, or the name of an {@linkplain Output#internal internal} one. */
+    public String input() {
+        return parts.input;
+    }
+
+    public boolean isInternal() {
+        return parts.isInternal;
+    }
+
+    public Codec<K> keyCodec() {
+        return parts.keyCodec;
+    }
+
+    public Codec<V> valueCodec() {
+        return parts.valueCodec;
+    }
+
+    public Partitioner partitioner() {
+        return parts.partitioner;
+    }
+
+    /** Whether the function is given records with no value, as null. */
+    public boolean takesTombstones() {
+        return parts.takesTombstones;
+    }
+
+    /** Whether it goes on past records that compaction removed before they were read. */
+    public boolean acceptsCompaction() {
+        return parts.acceptsCompaction;
+    }
+
+    public @Nullable EventTime<V> eventTime() {
+        return parts.eventTime;
+    }
+
+    public List<StateSpec> states() {
+        return parts.states;
+    }
+
+    public List<Output<?, ?>> outputs() {
+        return parts.outputs;
+    }
+
+    /** Where bad records go. Without such a topic, a bad record blocks its range. */
+    public @Nullable String deadLetterTopic() {
+        return parts.deadLetterTopic;
+    }
+
+    public OnFailure onFailure() {
+        return parts.onFailure;
+    }
+
+    public @Nullable View<K> view() {
+        return parts.view;
+    }
+
+    /** Whether spare workers may run it on samples of the input. */
+    public boolean warmsUp() {
+        return parts.warmsUp;
+    }
+
+    public KeyedFunction<K, V> function() {
+        return function;
+    }
+
+    public @Nullable TimerFunction<K> onTimer() {
+        return parts.onTimer;
+    }
+
+    /** Each is given the events that go to the late topic. */
+    public List<KeyedFunction<K, V>> onLate() {
+        return parts.onLate;
+    }
+
+    /** The stages that must have caught up before this one does anything in a new job. */
+    public List<String> startsAfter() {
+        return parts.startsAfter;
+    }
+
+    /** Whether even what compaction removed from a new job's backlog is a loss. */
+    public boolean needsWholeBacklog() {
+        return parts.needsWholeBacklog;
+    }
+
     /** Where late events go instead of to the function, if anywhere. */
     public @Nullable String lateTopic() {
-        return eventTime == null ? null : eventTime.lateTopic();
+        return parts.eventTime == null ? null : parts.eventTime.lateTopic();
     }
 
     public boolean sendsTo(String internalTopic) {
-        return outputs.stream()
+        return parts.outputs.stream()
                 .anyMatch(output -> output.isInternal() && output.topic().equals(internalTopic));
+    }
+
+    /** A copy that answers reads with another view. */
+    public Stage<K, V> withView(View<K> view) {
+        return changed(copy -> copy.view = view);
+    }
+
+    /** A copy whose timer function, if it has one, is wrapped. */
+    public Stage<K, V> aroundTimers(UnaryOperator<TimerFunction<K>> wrapper) {
+        TimerFunction<K> onTimer = parts.onTimer;
+        return onTimer == null ? this : changed(copy -> copy.onTimer = wrapper.apply(onTimer));
+    }
+
+    /**
+     * A copy that a spare can run on a sample again and again. It waits for no other stage, whatever it throws goes to the dead
+     * letters, and its events have the times of their Kafka records.
+     */
+    public Stage<K, V> forWarmUp(String deadLetterTopic) {
+        EventTime<V> time = parts.eventTime;
+        return changed(copy -> {
+            copy.eventTime =
+                    time == null ? null : new EventTime<>(null, time.lateness(), null, null, time.lateTopic(), true);
+            copy.deadLetterTopic = deadLetterTopic;
+            copy.onFailure = OnFailure.DEAD_LETTER;
+            copy.startsAfter = List.of();
+            copy.needsWholeBacklog = false;
+        });
+    }
+
+    private Stage<K, V> changed(Consumer<StageParts<K, V>> change) {
+        StageParts<K, V> copy = parts.clone();
+        change.accept(copy);
+        return new Stage<>(copy, function);
+    }
+
+    @Override
+    public String toString() {
+        return "stage " + parts.name;
     }
 
     /** Collects the parts of a stage; {@link #process} finishes it. */
     public static final class Builder<K, V> {
-        private final String input;
-        private final boolean isInternal;
-        private final Codec<K> keyCodec;
-        private final Codec<V> valueCodec;
-        private final Set<StateSpec> states = new LinkedHashSet<>();
-        private final List<Output<?, ?>> outputs = new ArrayList<>();
-        private final Set<String> startsAfter = new LinkedHashSet<>();
+        private final StageParts<K, V> parts;
         private final Expiry expiry = new Expiry();
-        private String name;
-        private Partitioner partitioner = Partitioner.MURMUR2;
-        private boolean takesTombstones;
-        private boolean acceptsCompaction;
-        private boolean needsWholeBacklog;
-        private OnFailure onFailure = OnFailure.HOLD;
-        private @Nullable EventTime<V> eventTime;
-        private @Nullable String deadLetterTopic;
-        private @Nullable View<K> view;
-        private boolean warmsUp = true;
-        private @Nullable TimerFunction<K> onTimer;
-        private final List<KeyedFunction<K, V>> onLate = new ArrayList<>();
 
         Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
-            this.name = input;
-            this.input = input;
-            this.isInternal = isInternal;
-            this.keyCodec = keyCodec;
-            this.valueCodec = valueCodec;
+            parts = new StageParts<>(input, isInternal, keyCodec, valueCodec);
         }
 
         /** Without this, a stage has the name of its input. */
         public Builder<K, V> named(String name) {
-            this.name = name;
+            parts.name = name;
             return this;
         }
 
         public Builder<K, V> partitionedBy(Partitioner partitioner) {
-            this.partitioner = partitioner;
+            parts.partitioner = partitioner;
             return this;
         }
 
@@ -118,7 +194,7 @@ public record Stage<K, V>(
         // journal/bug-A3-table-loses-a-row.md.
         /** Gives the function null for a record with no value, which is otherwise a bad record. */
         public Builder<K, V> takingTombstones() {
-            this.takesTombstones = true;
+            parts.takesTombstones = true;
             return this;
         }
 
@@ -130,7 +206,7 @@ public record Stage<K, V>(
          * that it had yet to read, unless that record is from before the job was created.
          */
         public Builder<K, V> acceptingCompaction() {
-            this.acceptsCompaction = true;
+            parts.acceptsCompaction = true;
             return this;
         }
 
@@ -139,7 +215,7 @@ public record Stage<K, V>(
         // own that needs every version. No gain was measured. See journal/bug-TE1-as-table-in-a-backlog.md.
         /** Blocks even where compaction has removed a record from before the job was created, unless it is {@link #acceptingCompaction}. */
         public Builder<K, V> needingWholeBacklog() {
-            this.needsWholeBacklog = true;
+            parts.needsWholeBacklog = true;
             return this;
         }
 
@@ -148,7 +224,7 @@ public record Stage<K, V>(
         // journal/watermarks.md.
         /** Gives the input a watermark, which event-time timers need, in this stage and in those that it sends to. */
         public Builder<K, V> eventTime(EventTime<V> eventTime) {
-            this.eventTime = eventTime;
+            parts.eventTime = eventTime;
             return this;
         }
 
@@ -157,12 +233,15 @@ public record Stage<K, V>(
          * exports; any other state is only bytes to them.
          */
         public Builder<K, V> keeping(StateSpec... states) {
-            this.states.addAll(List.of(states));
+            parts.states = Stream.concat(parts.states.stream(), List.of(states).stream())
+                    .distinct()
+                    .toList();
             return this;
         }
 
         public Builder<K, V> writing(Output<?, ?>... outputs) {
-            this.outputs.addAll(List.of(outputs));
+            parts.outputs = Stream.concat(parts.outputs.stream(), List.of(outputs).stream())
+                    .toList();
             return this;
         }
 
@@ -171,7 +250,7 @@ public record Stage<K, V>(
         // journal/bug-A2-rejected-record-moves-watermark.md.
         /** Sends bad records to a topic unchanged, with the headers {@code reason}, {@code partition} and {@code offset}. */
         public Builder<K, V> deadLetters(String topic) {
-            this.deadLetterTopic = topic;
+            parts.deadLetterTopic = topic;
             return this;
         }
 
@@ -179,12 +258,12 @@ public record Stage<K, V>(
         // set sound events aside, where HOLD keeps them for the mended code. Turn it on when going on matters more
         // than counting every event. No gain was measured. See journal/bug-A2-rejected-record-moves-watermark.md.
         public Builder<K, V> onFailure(OnFailure onFailure) {
-            this.onFailure = onFailure;
+            parts.onFailure = onFailure;
             return this;
         }
 
         public Builder<K, V> answering(View<K> view) {
-            this.view = view;
+            parts.view = view;
             return this;
         }
 
@@ -196,13 +275,13 @@ public record Stage<K, V>(
          * {@linkplain JobProvider#allowsWarmUp allows that}.
          */
         public Builder<K, V> withoutWarmUp() {
-            this.warmsUp = false;
+            parts.warmsUp = false;
             return this;
         }
 
         /** Says what to do when one of the stage's {@linkplain Context#timers timers} falls due. */
         public Builder<K, V> onTimer(TimerFunction<K> onTimer) {
-            this.onTimer = onTimer;
+            parts.onTimer = onTimer;
             return this;
         }
 
@@ -211,7 +290,8 @@ public record Stage<K, V>(
          * late. This is how a table's late changes reach its joins. If there are several such functions, each is called in turn, with objects of its own.
          */
         public Builder<K, V> onLate(KeyedFunction<K, V> onLate) {
-            this.onLate.add(onLate);
+            parts.onLate =
+                    Stream.concat(parts.onLate.stream(), Stream.of(onLate)).toList();
             return this;
         }
 
@@ -223,7 +303,9 @@ public record Stage<K, V>(
          * what their topics hold by then. This is how a join waits for its table. Only a stage that reads a Kafka topic can wait.
          */
         public Builder<K, V> startingAfter(String stage) {
-            startsAfter.add(stage);
+            parts.startsAfter = Stream.concat(parts.startsAfter.stream(), Stream.of(stage))
+                    .distinct()
+                    .toList();
             return this;
         }
 
@@ -253,27 +335,12 @@ public record Stage<K, V>(
 
         /** Returns a job of this one stage. */
         public Job process(KeyedFunction<K, V> function) {
-            return new Job(List.of(new Stage<>(
-                    name,
-                    input,
-                    isInternal,
-                    keyCodec,
-                    valueCodec,
-                    partitioner,
-                    takesTombstones,
-                    acceptsCompaction,
-                    eventTime,
-                    expiry.asStored(states),
-                    outputs,
-                    deadLetterTopic,
-                    onFailure,
-                    expiry.aroundReads(view),
-                    warmsUp,
-                    expiry.aroundEvents(function),
-                    expiry.aroundTimers(onTimer),
-                    onLate.stream().map(expiry::aroundEvents).toList(),
-                    List.copyOf(startsAfter),
-                    needsWholeBacklog)));
+            StageParts<K, V> built = parts.clone();
+            built.states = List.copyOf(expiry.asStored(parts.states));
+            built.view = expiry.aroundReads(parts.view);
+            built.onTimer = expiry.aroundTimers(parts.onTimer);
+            built.onLate = parts.onLate.stream().map(expiry::aroundEvents).toList();
+            return new Job(List.of(new Stage<>(built, expiry.aroundEvents(function))));
         }
     }
 }

@@ -5,7 +5,6 @@ import dev.tidewater.api.KeyState;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StoredState;
-import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,32 +52,9 @@ final class Inspection {
             }
             return own.read(key, state);
         };
-        TimerFunction<K> onTimer = stage.onTimer();
-        return new Stage<>(
-                stage.name(),
-                stage.input(),
-                stage.isInternal(),
-                stage.keyCodec(),
-                stage.valueCodec(),
-                stage.partitioner(),
-                stage.takesTombstones(),
-                stage.acceptsCompaction(),
-                stage.eventTime(),
-                stage.states(),
-                stage.outputs(),
-                stage.deadLetterTopic(),
-                stage.onFailure(),
-                view,
-                stage.warmsUp(),
-                stage.function(),
-                onTimer == null
-                        ? null
-                        : (key, timer, context) -> {
-                            timerCalls++;
-                            onTimer.onTimer(key, timer, context);
-                        },
-                stage.onLate(),
-                stage.startsAfter(),
-                stage.needsWholeBacklog());
+        return stage.withView(view).aroundTimers(onTimer -> (key, timer, context) -> {
+            timerCalls++;
+            onTimer.onTimer(key, timer, context);
+        });
     }
 }

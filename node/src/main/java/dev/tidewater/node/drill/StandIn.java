@@ -7,7 +7,6 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
-import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
@@ -15,7 +14,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -55,39 +53,15 @@ final class StandIn {
 
     /** A job as a drill runs it, followed by this stage. */
     static Job beside(Job job) {
-        return new Job(Stream.concat(job.stages().stream().map(StandIn::harmless), job().stages().stream())
+        return new Job(Stream.concat(
+                        job.stages().stream().<Stage<?, ?>>map(stage -> stage.forWarmUp(REJECTS)),
+                        job().stages().stream())
                 .toList());
     }
 
     static InputSample.Entry event(long number, long millis) {
         long key = number % 16 == 0 ? number / 16 % LARGE_KEYS : number * 7919 % KEYS;
         return new InputSample.Entry(Codecs.LONG.encode(key), Codecs.LONG.encode(millis));
-    }
-
-    /** Whatever it throws becomes a dead letter, and its time is the feed's, since a sample is played many times. */
-    private static <K, V> Stage<?, ?> harmless(Stage<K, V> stage) {
-        EventTime<V> time = stage.eventTime();
-        return new Stage<>(
-                stage.name(),
-                stage.input(),
-                stage.isInternal(),
-                stage.keyCodec(),
-                stage.valueCodec(),
-                stage.partitioner(),
-                stage.takesTombstones(),
-                stage.acceptsCompaction(),
-                time == null ? null : new EventTime<>(null, time.lateness(), null, null, time.lateTopic(), true),
-                stage.states(),
-                stage.outputs(),
-                REJECTS,
-                OnFailure.DEAD_LETTER,
-                stage.view(),
-                stage.warmsUp(),
-                stage.function(),
-                stage.onTimer(),
-                stage.onLate(),
-                List.of(),
-                false);
     }
 
     private static void process(Long key, Long millis, Context context) {

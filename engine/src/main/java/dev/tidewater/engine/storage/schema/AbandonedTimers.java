@@ -42,32 +42,8 @@ public final class AbandonedTimers {
     }
 
     private static <K, V> Stage<K, V> ignoredBy(Stage<K, V> stage, List<String> abandoned) {
-        TimerFunction<K> onTimer = stage.onTimer();
-        if (onTimer == null) {
-            return stage;
-        }
-        return new Stage<>(
-                stage.name(),
-                stage.input(),
-                stage.isInternal(),
-                stage.keyCodec(),
-                stage.valueCodec(),
-                stage.partitioner(),
-                stage.takesTombstones(),
-                stage.acceptsCompaction(),
-                stage.eventTime(),
-                stage.states(),
-                stage.outputs(),
-                stage.deadLetterTopic(),
-                stage.onFailure(),
-                stage.view(),
-                stage.warmsUp(),
-                stage.function(),
-                new Filter<>(
-                        onTimer, stage.states().stream().map(StateSpec::name).toList(), abandoned),
-                stage.onLate(),
-                stage.startsAfter(),
-                stage.needsWholeBacklog());
+        List<String> declared = stage.states().stream().map(StateSpec::name).toList();
+        return stage.aroundTimers(onTimer -> new Filter<>(onTimer, declared, abandoned));
     }
 
     private static boolean belongsToAny(Timer timer, List<String> states) {

@@ -1,0 +1,61 @@
+package dev.tidewater.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link Stage} consists of besides its function, with the defaults. A builder changes its own instance, and a stage has a
+ * clone that never changes. Lists are replaced and never changed in place, so clones can share them.
+ */
+final class StageParts<K, V> implements Cloneable {
+    final String input;
+    final boolean isInternal;
+    final Codec<K> keyCodec;
+    final Codec<V> valueCodec;
+    String name;
+
+    Partitioner partitioner = Partitioner.MURMUR2;
+    boolean takesTombstones;
+    boolean acceptsCompaction;
+    boolean needsWholeBacklog;
+
+    @Nullable
+    EventTime<V> eventTime;
+
+    List<KeyedFunction<K, V>> onLate = List.of();
+    List<String> startsAfter = List.of();
+
+    List<StateSpec> states = List.of();
+
+    @Nullable
+    TimerFunction<K> onTimer;
+
+    @Nullable
+    View<K> view;
+
+    List<Output<?, ?>> outputs = List.of();
+
+    @Nullable
+    String deadLetterTopic;
+
+    OnFailure onFailure = OnFailure.HOLD;
+    boolean warmsUp = true;
+
+    StageParts(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
+        this.name = input;
+        this.input = input;
+        this.isInternal = isInternal;
+        this.keyCodec = keyCodec;
+        this.valueCodec = valueCodec;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A clone has the type of its original.
+    protected StageParts<K, V> clone() {
+        try {
+            return (StageParts<K, V>) super.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
