@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Topics;
@@ -87,7 +88,11 @@ final class Creation {
         String chosen = context.state().chosenInstance().orElse(instance);
         boolean hasInternalTopic = context.job().stages().stream().anyMatch(Stage::isInternal);
         return new JobTopology(
-                chosen, inputs, outputs, hasInternalTopic ? ProducerTags.forJob(chosen) : ProducerTags.NONE);
+                chosen,
+                inputs,
+                outputs,
+                hasInternalTopic ? ProducerTags.forJob(chosen) : ProducerTags.NONE,
+                Feature.LATEST_LEVEL);
     }
 
     private static JobTopology withBacklogs(LeaderContext context, JobTopology layout, List<Log.Extent> extents) {

@@ -24,14 +24,16 @@ import java.util.stream.Stream;
  * @param inputs one for each stage
  * @param outputs internal topics included
  * @param producerTag none for a job of one stage, or one that an earlier release created
+ * @param featureLevel the level in force, which says what {@link Feature}s nodes may use
  */
 public record JobTopology(
         @Field(1) String instance,
         @Field(2) List<Input> inputs,
         @Field(3) List<Topic> outputs,
-        @Field(value = 33, optional = true) int producerTag) {
+        @Field(value = 33, optional = true) int producerTag,
+        @Field(value = 4, optional = true) int featureLevel) {
     public JobTopology(String instance, List<Input> inputs, List<Topic> outputs) {
-        this(instance, inputs, outputs, ProducerTags.NONE);
+        this(instance, inputs, outputs, ProducerTags.NONE, Feature.LATEST_LEVEL);
     }
 
     /**
@@ -105,7 +107,8 @@ public record JobTopology(
                 instance,
                 inputs,
                 Stream.concat(outputs.stream(), Stream.of(output)).toList(),
-                producerTag);
+                producerTag,
+                featureLevel);
     }
 
     public JobTopology withChanged(Topic output) {
@@ -115,7 +118,13 @@ public record JobTopology(
                 outputs.stream()
                         .map(each -> each.name().equals(output.name()) ? output : each)
                         .toList(),
-                producerTag);
+                producerTag,
+                featureLevel);
+    }
+
+    /** Whether every node of the job understands a feature, so that this one may use it. Once true, it stays true. */
+    public boolean has(Feature feature) {
+        return featureLevel >= feature.level();
     }
 
     public Optional<Topic> findOutput(String name) {
@@ -130,7 +139,7 @@ public record JobTopology(
     public JobTopology with(int stage, InputState state) {
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, inputs.get(stage).with(state));
-        return new JobTopology(instance, List.copyOf(changed), outputs, producerTag);
+        return new JobTopology(instance, List.copyOf(changed), outputs, producerTag, featureLevel);
     }
 
     /** The id that the job publishes under, given one that Kafka has allotted. */

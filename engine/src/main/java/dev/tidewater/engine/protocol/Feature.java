@@ -1,0 +1,46 @@
+package dev.tidewater.engine.protocol;
+
+import java.util.stream.Stream;
+
+/**
+ * A change to what nodes store or send, which a build from before it would misread or ignore. A node always reads every feature
+ * that it knows, and uses one only when {@link JobTopology#has} says that its level is in force.
+ *
+ * <p>Level 0 has none of them: it is the formats of commit f82a90be.
+ */
+public enum Feature {
+    /** Records between stages carry how far their senders have read, so that a join takes its inputs in the order of time. */
+    ALIGNED_JOINS(1),
+
+    /** A table loads the rows that lie on partitions which their keys had before the topic grew. */
+    GROWN_TABLES(1),
+
+    /** A range changes hands while some of its results are unpublished. */
+    INHERITED_OUTPUTS(1),
+
+    /** A result has an id in a header, and may be sent again when nothing shows whether it arrived. */
+    OUTPUT_IDS(1),
+
+    /** Results carry the job's own headers, and may be tombstones. */
+    WHOLE_RECORDS(1),
+
+    /** The control log holds an operator's verdict on a schema id that the job does not know. */
+    SCHEMA_VERDICTS(1),
+
+    /** A schema holds the bytes of its codecs' example values. */
+    CODEC_EXAMPLES(1);
+
+    /** The highest level that this build supports. */
+    public static final int LATEST_LEVEL =
+            Stream.of(values()).mapToInt(Feature::level).max().orElseThrow();
+
+    private final int level;
+
+    Feature(int level) {
+        this.level = level;
+    }
+
+    public int level() {
+        return level;
+    }
+}
