@@ -310,7 +310,7 @@
       <!-- Flink and Kafka Streams, to measure against. `./tidewater bench` builds them when a run needs them. -->
       <!--
         It gains the comparison with other engines. Off by default, since it downloads and builds both, and no node
-        needs them. Turn it on when you change the benchmarks. No gain was measured. See journal/fair-peers.md.
+        needs them. Turn it on when you change the benchmarks. No gain was measured. See journal/decisions/fair-peers.md.
       -->
       <id>peers</id>
       <modules>
@@ -325,7 +325,7 @@
       <!--
         It finds mistakes before any test runs. Off by default, so that a first build or a demo does not wait for the
         checks: the strict build took 1:06. Turn it on before a commit. What it finds was not counted. See
-        journal/running-the-tests.md.
+        journal/decisions/running-the-tests.md.
       -->
       <id>strict</id>
       <build>

@@ -5,394 +5,394 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 The words are [the architecture's](../docs/architecture.md#words). "The design" is the plan that was written before any code.
 
 ## The protocol
-- [Ownership first, state later: lazy post-copy](lazy-post-copy.md)
-- [Commits are plain appends, not Kafka transactions](commit-without-transactions.md)
-- [Closing an epoch, and telling workers](closing-an-epoch.md)
-- [Reads that never go back in time](reads.md)
-- [Deleting what nobody needs](garbage.md)
-- [Knowing the store, and outlasting a lost journal](store-identity.md)
-- [Forgotten producers and wrong clocks](forgotten-producers.md), [outputs whose records are gone](outputs-without-evidence.md), and [late outputs](late-outputs.md)
-- [A Kafka voter with an empty disk](an-emptied-voter.md)
-- [A deposed leader that still answers](deposed-leaders.md), and [the settings of topics between stages](topics-between-stages.md)
-- [Inputs that are created again, trimmed or grown](changing-inputs.md)
-- [Placement](placement.md)
+- [Ownership first, state later: lazy post-copy](decisions/lazy-post-copy.md)
+- [Commits are plain appends, not Kafka transactions](decisions/commit-without-transactions.md)
+- [Closing an epoch, and telling workers](decisions/closing-an-epoch.md)
+- [Reads that never go back in time](decisions/reads.md)
+- [Deleting what nobody needs](decisions/garbage.md)
+- [Knowing the store, and outlasting a lost journal](decisions/store-identity.md)
+- [Forgotten producers and wrong clocks](decisions/forgotten-producers.md), [outputs whose records are gone](decisions/outputs-without-evidence.md), and [late outputs](decisions/late-outputs.md)
+- [A Kafka voter with an empty disk](decisions/an-emptied-voter.md)
+- [A deposed leader that still answers](decisions/deposed-leaders.md), and [the settings of topics between stages](decisions/topics-between-stages.md)
+- [Inputs that are created again, trimmed or grown](decisions/changing-inputs.md)
+- [Placement](decisions/placement.md)
 
 ## State
-- [State in memory](state-in-memory.md)
-- [Run files](run-files.md), and [runs or RocksDB](runs-or-rocksdb.md)
-- [Calls that wait](calls-that-wait.md), and [reading ahead](working-set.md). They replace [rehearsed calls](misses.md) and [read-ahead in the job](quarter-hour.md)
-- [Deleting a range of entries](range-deletions.md)
-- [Big merges](big-merges.md)
-- [A failover with the working set in the store](failover-from-the-store.md)
+- [State in memory](decisions/state-in-memory.md)
+- [Run files](decisions/run-files.md), and [runs or RocksDB](decisions/runs-or-rocksdb.md)
+- [Calls that wait](decisions/calls-that-wait.md), and [reading ahead](decisions/working-set.md). They replace [rehearsed calls](decisions/misses.md) and [read-ahead in the job](decisions/quarter-hour.md)
+- [Deleting a range of entries](decisions/range-deletions.md)
+- [Big merges](decisions/big-merges.md)
+- [A failover with the working set in the store](decisions/failover-from-the-store.md)
 
 ## Other people's jobs
-- [Timers that move with their range](timers.md)
-- [Watermarks, and stages](watermarks.md)
-- [Windows, joins and time to live](windows-and-joins.md)
-- [Savepoints](savepoints.md), and [upgrades](upgrades.md)
-- [Importing state](bulk-import.md)
-- [A test kit on the real engine](test-kit.md), and [a job in a jar](job-jars.md)
+- [Timers that move with their range](decisions/timers.md)
+- [Watermarks, and stages](decisions/watermarks.md)
+- [Windows, joins and time to live](decisions/windows-and-joins.md)
+- [Savepoints](decisions/savepoints.md), and [upgrades](decisions/upgrades.md)
+- [Importing state](decisions/bulk-import.md)
+- [A test kit on the real engine](decisions/test-kit.md), and [a job in a jar](decisions/job-jars.md)
 
 ## Speed
-- [The baseline](baseline.md)
-- [Calls that are slow or hang](calls-that-hang.md)
-- [Cold workers](cold-workers.md), [warming up on real input](warm-up-on-real-input.md) and [the JVM's collector](collector.md)
-- [What a first touch brings](first-touch.md)
-- [Pacing](pacing.md)
-- [Moves and failovers of the plain job, on two cores](two-cores-in-a-move.md)
-- [NEXMark and a large key in a rescale](nexmark.md)
-- [Commit interval, journal size and the JVM's collector](cost-of-a-commit.md)
-- [What an event costs](cost-of-an-event.md)
-- [Our own Kafka client](own-kafka-client.md), [the transport](transport.md), [start-up](node-start-up.md), [metering's JSON](metering-json.md)
-- [TLS between nodes, and who counts as one](tls.md)
-- [Floods from callers with no token](floods.md)
-- [Numbered fields, and reading old savepoints](numbered-fields.md)
-- [The load generator](load-generator.md), and [making the peers hard to beat](fair-peers.md)
+- [The baseline](runs/baseline.md)
+- [Calls that are slow or hang](decisions/calls-that-hang.md)
+- [Cold workers](decisions/cold-workers.md), [warming up on real input](decisions/warm-up-on-real-input.md) and [the JVM's collector](decisions/collector.md)
+- [What a first touch brings](decisions/first-touch.md)
+- [Pacing](decisions/pacing.md)
+- [Moves and failovers of the plain job, on two cores](decisions/two-cores-in-a-move.md)
+- [NEXMark and a large key in a rescale](runs/nexmark.md)
+- [Commit interval, journal size and the JVM's collector](decisions/cost-of-a-commit.md)
+- [What an event costs](decisions/cost-of-an-event.md)
+- [Our own Kafka client](decisions/own-kafka-client.md), [the transport](decisions/transport.md), [start-up](decisions/node-start-up.md), [metering's JSON](decisions/metering-json.md)
+- [TLS between nodes, and who counts as one](decisions/tls.md)
+- [Floods from callers with no token](decisions/floods.md)
+- [Numbered fields, and reading old savepoints](decisions/numbered-fields.md)
+- [The load generator](decisions/load-generator.md), and [making the peers hard to beat](decisions/fair-peers.md)
 
 ## Operating
-- [Slow brokers and quotas](slow-brokers-and-quotas.md)
-- [Draining on SIGTERM](draining.md)
-- [Scaling by load without flapping](autoscaling.md)
-- [The console, and measuring for it](console.md)
-- [Finding stalls without being told](truthful-health.md), and [skipping one record](remedies.md)
+- [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
+- [Draining on SIGTERM](decisions/draining.md)
+- [Scaling by load without flapping](decisions/autoscaling.md)
+- [The console, and measuring for it](decisions/console.md)
+- [Finding stalls without being told](decisions/truthful-health.md), and [skipping one record](decisions/remedies.md)
 
 ## Evidence, and the bugs that it found
-- [A codec for any record](record-codec.md)
-- [An engine that can be simulated](a-simulated-engine.md)
-- [One contract for the simulated Kafka and the real one](one-contract.md)
-- [Model checking](model-checking.md)
-- [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
-- [What the first job from outside ran into](first-outside-job.md)
-- [Operations in the fault check, and Kafka 3.9](operations-in-chaos.md), and [the failures of its shop job](shop-failures.md)
-- [Planted bugs](planted-bugs.md)
-- [Checking the calls that wait](checking-calls.md), [seeds that caught up late under a rush](late-under-a-rush.md), and [overlapping flushes](overlapping-flushes.md)
-- [Leads that nobody has settled](leads.md)
-- [Checking the tests that changed after 0.1, and the ways out against each other](changed-tests.md)
-- [Faults on separate machines](faults-on-separate-machines.md)
-- [The long runs](long-runs.md), [running the tests](running-the-tests.md), and [recovering on two cores](two-cores.md)
-- [What grows with the fleet](scale.md)
+- [A codec for any record](decisions/record-codec.md)
+- [An engine that can be simulated](decisions/a-simulated-engine.md)
+- [One contract for the simulated Kafka and the real one](decisions/one-contract.md)
+- [Model checking](decisions/model-checking.md)
+- [Bugs found by the simulator](bugs/bugs-found-by-the-simulator.md), [by chaos](bugs/bugs-found-by-chaos.md) and [by fuzzing](decisions/fuzzing.md)
+- [What the first job from outside ran into](runs/first-outside-job.md)
+- [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md), and [the failures of its shop job](runs/shop-failures.md)
+- [Planted bugs](decisions/planted-bugs.md)
+- [Checking the calls that wait](decisions/checking-calls.md), [seeds that caught up late under a rush](runs/late-under-a-rush.md), and [overlapping flushes](decisions/overlapping-flushes.md)
+- [Leads that nobody has settled](bugs/leads.md)
+- [Checking the tests that changed after 0.1, and the ways out against each other](runs/changed-tests.md)
+- [Faults on separate machines](runs/faults-on-separate-machines.md)
+- [The long runs](runs/long-runs.md), [running the tests](decisions/running-the-tests.md), and [recovering on two cores](decisions/two-cores.md)
+- [What grows with the fleet](decisions/scale.md)
 
 ## Bugs
-One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](promise-checks.md) and [what the fixes cost](cost-of-the-fixes.md).
+One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).
 
 **Fixed**
-- [B1](bug-B1-emptied-last-leader.md). A broker with an empty disk became the leader, and the others erased their records
-- [B2](bug-B2-old-broker-disk.md). A broker with an old disk voted at once, and acknowledged events were erased
-- [K4](bug-K4-lost-input-tail.md). An input that lost its tail had new records skipped
-- [K11](bug-K11-few-replicas.md). A job that was made while a broker restarted got too few replicas
-- [B3](bug-B3-held-back-batch.md). A batch that a network cut held back was written again once the broker had forgotten its producer
-- [L1](bug-L1-blocked-output-killed-controllers.md). One blocked output record, a few minutes and a failover killed every controller
-- [K7](bug-K7-frozen-clocks.md). A worker that was frozen together with its clocks published a result again, out of order
-- [L9](bug-L9-frozen-in-mid-send.md). A worker that was frozen in mid-send past the producer's expiry repeated a batch
-- [C1](bug-C1-failover-in-mid-upgrade.md). The keys of the only upgraded worker stayed down, although spares with the new code were waiting
-- [A10](bug-A10-old-workers-erase-a-new-field.md). After a failover in mid-upgrade, old workers erased a field that the new code had added
-- [K9](bug-K9-renamed-field.md). An upgrade that renamed a record's field was accepted, and every total started from zero
-- [A1](bug-A1-fields-of-a-json-key.md). An upgrade that changed the fields of a JSON key was accepted, and every key started from nothing
-- [V6](bug-V6-type-of-a-protobuf-field.md). An upgrade that changed the type of a Protobuf field was accepted, and every stored value read as zero
-- [C2](bug-C2-controller-with-other-code.md). A controller with other code wrote a "complete" savepoint that held none of the state, or crashed for ever
-- [C7](bug-C7-first-controllers-input.md). A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named
-- [A15](bug-A15-outage-counts-as-idleness.md). With idleAfter, an outage of Kafka made events late
-- [K3](bug-K3-clock-jump-expires-state.md). A worker's clock that jumped deleted state and fired timers
-- [A3](bug-A3-table-loses-a-row.md). A table lost a row that was deleted and inserted again, or whose update came late
-- [C5](bug-C5-stop-at-a-savepoint.md). No job could be stopped at a savepoint, so the job that took over repeated results
-- [C3](bug-C3-copy-unread.md). `savepoint copy-unread` reordered a key's events, and its copies could expire or lose their timestamps
-- [K2](bug-K2-store-copy.md). A copy of the store passed for the store for ever
-- [S2](bug-S2-errors-kill-workers.md). An `Error` from a job's code killed every worker in turn
-- [N1](bug-N1-large-view.md). One read of a view over 32 MiB crashed every worker
-- [N2](bug-N2-cyclic-value.md). A read by name of a value whose parts refer to their parent killed the controllers
-- [N3](bug-N3-many-large-reads.md). One read of many large values used up the heap of one worker after another
-- [V2](bug-V2-warm-up-shares-objects.md). A spare's warm-up shared objects with the real job
-- [L2](bug-L2-input-budget.md). A compressed backlog made a worker run out of memory at every start
-- [A5](bug-A5-batch-over-64-mib.md). One record of 2 KB stopped a partition, and no remedy got past it
-- [F2](bug-F2-backlog-fence-loop.md). A backlog of small zstd batches had a healthy worker fenced again and again
-- [C6](bug-C6-another-jobs-controller.md). A node took another job's controller for its own
-- [E3](bug-E3-idle-while-followers-stall.md). A partition whose followers had stalled passed for idle
-- [Y21](bug-Y21-kills-decide-the-watermark.md). Two kills in one call changed which events were late
-- [K14](bug-K14-compacted-input.md). Compaction of an input dropped acknowledged events
-- [F10](bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
-- [K34](bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
-- [K30](bug-K30-strangers-record-between-stages.md). A stranger's record was taken as the job's own
-- [K28](bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
-- [F4](bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
-- [K12](bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results
-- [K27](bug-K27-lost-output-tail.md). An output that lost its tail lost results in silence
-- [A13](bug-A13-upsert-order.md). An upsert topic could end on an old value, depending on where the commits fell
-- [F7](bug-F7-healthy-while-an-output-hangs.md). A partition gives no results while the job is called healthy
-- [L3](bug-L3-producer-state-older-than-a-day.md). After two days' stop, an output blocks although the broker remembers its producer
-- [K21](bug-K21-grown-output.md). After an output gains partitions, keys go to the wrong one
-- [K24](bug-K24-skipped-record-comes-late.md). A record that an operator skipped can still appear, out of order
-- [K26](bug-K26-compacted-output-and-short-expiry.md). A compacted output repeats batches if the brokers forget producers in under a day
-- [L10](bug-L10-append-by-name.md). On Kafka 3.9, a fenced worker that slept through `replace-journal` repeated a commit's outputs
-- [A9](bug-A9-sides-of-a-join.md). An upgrade that wrote a join from its other side was accepted, and read stored orders as payments
-- [A16](bug-A16-abandoned-state-comes-back.md). Abandoned state came back, as timers in the job's own function and as old values
-- [C10](bug-C10-worker-that-missed-an-upgrade.md). A worker that had missed an upgrade was admitted beside code whose records it could not read
-- [V9](bug-V9-answers-and-encodings.md). A call that was run again got the answer that it had changed, and Avro and Protobuf broke the rules for codecs
-- [K39](bug-K39-join-before-its-table.md). A join did not wait for its table
-- [K29](bug-K29-a-brokers-wrong-clock.md). One broker's wrong clock can let a batch in twice
-- [A4](bug-A4-many-records-of-one-instant.md). Many records of one key and timestamp blocked a join or inTimeOrder for good
-- [A6](bug-A6-shared-state-name.md). A function and an aggregate shared their state if it had the same name
-- [A14](bug-A14-skipped-sliding-window.md). Skipping the timer of one sliding window lost the windows after it
-- [K38](bug-K38-timer-skip-never-spent.md). A skip of a timer was never spent, and then skipped another
-- [K40](bug-K40-reads-show-expired-state.md). A read by key showed state that had expired
-- [A17](bug-A17-five-silent-mistakes.md). Five smaller ways to a wrong result with no error
-- [S8](bug-S8-list-walk-misses-additions.md). A walk over a list missed what was added once the list had been emptied
-- [K5](bug-K5-damage-in-the-store-goes-unseen.md). Damage in the store went unseen, and a restart destroyed the last good copy
-- [R4](bug-R4-latest-differs-between-shards.md). A shard of `import --start latest` that runs later skips events
-- [R5](bug-R5-partial-import-called-complete.md). An import that lacks part of its input is called complete
-- [K13](bug-K13-empty-start-on-a-new-kafka.md). On a Kafka that was made again, the job starts empty beside its own files
-- [C11](bug-C11-refused-up.md). After a refused `up --from-savepoint`, a local cluster could never be started again
-- [C8](bug-C8-lost-claim.md). After `accept-store`, the savepoint that a job still read was shown as unused
-- [N12](bug-N12-worker-directory.md). A worker deleted a store that was at `DIR/runs`, and everything under `DIR/warm-up`
-- [K32](bug-K32-savepoint-objects-deleted-unseen.md). A savepoint's objects could be deleted with no warning
-- [C9](bug-C9-early-deletion.md). A job that was restored on other partitions could not start once its unused savepoint was deleted
-- [K31](bug-K31-savepoint-with-no-topic-id.md). A savepoint with no topic id is restored on any topic of that name
-- [R6](bug-R6-late-deletion-hits-the-next-import.md). A late request of a deletion destroyed the next import of that id
-- [R7](bug-R7-edited-meter-loses-a-slot.md). Editing a meter of 0.1 in an export drops its newest slot
-- [C15](bug-C15-misspelt-state.md). An import took a misspelt state name if the value was given as bytes
-- [K6](bug-K6-purged-control-log.md). A purged control log cost all state since the last savepoint
-- [K33](bug-K33-lost-journal-and-a-stopped-worker.md). A lost journal cost all state since the last savepoint if any worker had stopped
-- [N4](bug-N4-numeric-keys.md). `get` of one numeric key said that it had no state, or showed another key's
-- [V7](bug-V7-keys-as-written.md). A read by name missed a key that its producer wrote in another way than its codec
-- [K16](bug-K16-record-that-exhausts-the-heap.md). One record that exhausts the heap kills every worker, and nothing names it
-- [A8](bug-A8-forced-skip-reads-time.md). With event time, `skip-record --force` did not skip a record that kills workers
-- [K17](bug-K17-view-that-hangs.md). A view that hangs lets a reader kill one worker with each read
-- [V4](bug-V4-handlers-that-hang.md). 32 handlers that hung stopped all of a worker's services, reads and metrics
-- [V1](bug-V1-answers-behind-a-slow-request.md). One slow request ran every worker out of memory
-- [K41](bug-K41-spares-repeat-effects.md). Spares ran a job's code on real records, with all its own effects
-- [S9](bug-S9-state-on-another-thread.md). State that was read from a parallel stream gave wrong values
-- [L4](bug-L4-blocked-range-fills-heap.md). One blocked range made its worker run out of memory
-- [S1](bug-S1-unsaved-spans.md). Restarts while the store took no uploads left a range that no worker could load
-- [S4](bug-S4-hot-key-fold.md). One hot key with a map ran its worker out of memory in a snapshot
-- [F5](bug-F5-leader-that-cannot-reach-workers.md). A leader that hears the workers but cannot reach them fences them all
-- [F8](bug-F8-work-for-a-worker-that-is-cut-off.md). A worker that cannot reach Kafka or the store is given work
-- [N6](bug-N6-workers-with-different-parameters.md). Workers of one local cluster get different parameters
-- [N13](bug-N13-seven-small-faults-of-the-node.md). Seven small faults of commands, tokens and settings
-- [N10](bug-N10-other-users-of-the-machine.md). `--secrets` does not keep out other users of the machine
-- [N8](bug-N8-ready-holds-up-the-liveness-probe.md). Callers with no token can make a worker with slow calls fail its liveness probe
-- [D1](bug-D1-log-deleted-by-hand.md). A broker whose log had been deleted by hand led it, and the others erased theirs
-- [D2](bug-D2-two-old-disks-of-five.md). Two old disks among five voters erased what the quorum had committed
-- [D3](bug-D3-torn-earlier-segment.md). A log with a torn segment before its last was taken to be whole
-- [D4](bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
-- [E12](bug-E12-idle-behind-slow-writes.md). A partition passes for idle while its events wait behind slow writes
-- [E2](bug-E2-trial-that-never-ends.md). A slow worker with new code could not join a busy job
-- [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md). A deposed broker made an idempotent producer write a batch twice
-- [E7](bug-E7-replace-journal-drops-receipts.md). After `replace-journal`, an output's loss of earlier results goes unseen
-- [E8](bug-E8-partial-old-file-is-overwritten.md). An old file with only part of a range is overwritten from a damaged store
-- [G1](bug-G1-trim-of-a-replaced-journal.md). A leader that woke from a freeze could trim a replaced journal
-- [G10](bug-G10-fence-in-the-place-of-a-lost-commit.md). A worker missed a fence that lay at the offset of a lost commit
-- [G20](bug-G20-held-commit-lands-behind-the-fence.md). A commit that was held up landed behind a fence, and counted
-- [G24](bug-G24-claim-in-the-place-of-a-lost-record.md). A leader missed a claim that lay at the offset of a lost record
-- [G5](bug-G5-unchecked-outputs-fill-the-control-log.md). A large fleet that restarted could fill the control log with unchecked outputs
-- [G6](bug-G6-offline-output-and-a-lost-journal-tail.md). A journal's lost tail doubled results if an output stayed offline for over a minute
-- [G7](bug-G7-recovery-forgets-a-stop.md). `--recover-job` woke a job that had stopped for good
-- [H1](bug-H1-skip-and-a-stamp-that-is-ahead.md). A skipped record comes late if the journal's broker was a few minutes ahead
-- [H20](bug-H20-worker-and-journal-share-a-wrong-time.md). A wrong clock that a worker shared with its journal's broker expired state and made events late
-- [H3](bug-H3-state-of-a-topic-that-was-compacted.md). Expired producer state is believed once compaction has been turned off
-- [H4](bug-H4-lagging-broker-hides-a-growth.md). A broker that is behind lets a job go on with an output's old number of partitions
-- [H5](bug-H5-controller-stopped-right-after-its-workers.md). An orderly stop leaves results in doubt if the controller is stopped right after the workers
-- [I4](bug-I4-slow-disks-close-brokers.md). Slow disks keep a cluster of `tidewater broker` from serving
-- [O2](bug-O2-many-carried-backlogs.md). Many fenced terms that had carried their backlogs could still fill a controller's memory
-- [P1](bug-P1-fresh-copy-of-the-store.md). A fresh copy of the store passed for it under a running worker, or on a new leader
-- [Q1](bug-Q1-copy-of-a-compacted-input.md). `savepoint copy-unread` copied what compaction had left, and said nothing
-- [Q2](bug-Q2-unfinished-copy-waived.md). `--skip-lost-input` also let a job start on an unfinished copy
-- [Q21](bug-Q21-followers-unwatched-between-reads.md). Followers went unwatched between two reads
-- [Q3](bug-Q3-middle-of-an-export.md). An import of only the middle of an export was called complete
-- [Q6](bug-Q6-one-failed-write-dropped-old-files.md). One failed write made a restarted worker drop its old files
-- [Q8](bug-Q8-replica-under-a-running-worker.md). An exact replica of the store passes for it under a running worker
-- [Q9](bug-Q9-shards-with-different-offsets.md). Shards that were given different files of offsets made a complete savepoint
-- [U2](bug-U2-changes-that-descriptions-missed.md). An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set
-- [U3](bug-U3-field-returns-by-another-path.md). A field that was given up could come back where its type was used a second time
-- [U4](bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
-- [X1](bug-X1-kills-block-a-sound-call.md). Kills could block a sound record, or decline a key's view, until an operator came
-- [X3](bug-X3-view-that-hangs-for-many-keys.md). A reader could still end a worker with each new key whose view hangs
-- [Z1](bug-Z1-stranger-copies-a-log.md). A stranger could copy logs from brokers, or give them forged ones
-- [Z11](bug-Z11-function-hides-a-changed-record.md). A function that caught its own exceptions hid a branch's change to a shared record
-- [Z13](bug-Z13-same-input-was-overruled.md). `--fresh-input` overruled `--same-input` in silence
-- [Z14](bug-Z14-unfinished-copy-of-another-savepoint.md). A job started on an unfinished copy that had been made for another savepoint
-- [Z2](bug-Z2-log-deleted-after-a-clean-stop.md). A log that was deleted after a clean stop could be elected while it caught up
-- [Z3](bug-Z3-handler-consumes-its-request.md). A service whose handler consumed its request was asked twice, and the second answer counted
-- [Z4](bug-Z4-timers-of-a-namesake.md). A removed operator's timers still fired if any state was named after it
-- [Z5](bug-Z5-json-names-that-hash-alike.md). `JsonCodec` and the metering job rejected sound records because of the names in other records
-- [Z7](bug-Z7-shards-with-other-lines.md). Shards that were given different files about the same keys made a complete savepoint
-- [Z9](bug-Z9-protobuf-list-becomes-a-map.md). An upgrade could turn a repeated Protobuf field into a map, which drops repeats
-- [L8](bug-L8-first-address-only.md). A node tried only the first address of a broker's name
-- [R9](bug-R9-topic-slow-to-show.md). A controller exited, and said to create a topic that it had just created
-- [K51](bug-K51-kafka-3-9-and-lost-disks.md). On Kafka 3.9 an emptied voter cannot join, and a lone copy's lost tail cannot be seen
-- [F9](bug-F9-joining-while-an-output-is-offline.md). While any partition of any output is offline, a worker that joins processes nothing
-- [L7](bug-L7-clock-step-while-the-journal-is-lost.md). If a worker's clock was stepped while the journal was lost, `replace-journal` never ended
-- [R2](bug-R2-marks-grow-with-the-square.md). Marks alone keep a worker with many partitions from doing its work
-- [R3](bug-R3-unreadable-commit-of-marks.md). A round of marks can make a commit that no controller can read
-- [A7](bug-A7-json-that-cannot-be-read.md). `JsonCodec` committed state that it could not read, which blocked the range and every upgrade
-- [V8](bug-V8-field-of-a-set-element.md). An upgrade that removed a field of a record in a set was accepted, and then a range blocked
-- [A12](bug-A12-timer-before-watermark.md). A processing-time timer before a window blocked the job at its start
-- [R8](bug-R8-cut-read.md). A read from S3 that was cut short was never tried again
-- [K44](bug-K44-store-slower-than-the-timeouts.md). A store that was always slower than the fixed timeouts stopped the job for good
-- [K20](bug-K20-deleted-state-keeps-its-space.md). Deleted state kept its space and its bytes
-- [K49](bug-K49-files-of-a-dead-repartitioning.md). A controller that died while it repartitioned a savepoint left files for ever
-- [S6](bug-S6-view-of-a-huge-key.md). One read kept all that its view scanned in memory
-- [V5](bug-V5-timed-out-request-still-open.md). A request that timed out freed its place although it was still open
-- [K18](bug-K18-parked-inside-synchronized.md). A busy worker hung if a call was parked inside `synchronized`
-- [K42](bug-K42-hang-on-old-state.md). A call that hangs only on old state blocks a sound record
-- [R1](bug-R1-many-ranges.md). A worker with about 2,000 ranges processed nothing
-- [S7](bug-S7-copies-side-by-side.md). Calls of several ranges held their copies of large maps at once
-- [S5](bug-S5-long-map-keys.md). Long map keys filled the heap, unseen by the cache's budget
-- [S10](bug-S10-values-over-a-mebibyte.md). Values of a little over 1 MiB ran a worker out of memory after a failover
-- [K65](bug-K65-seed-10611728.md). The simulator's seed 10611728 does not catch up within its minute
-- [K43](bug-K43-sick-worker-keeps-its-ranges.md). A sick worker keeps its ranges
-- [K19](bug-K19-active-worker-with-no-ranges.md). A worker is left active with no ranges
-- [C12](bug-C12-unequal-failure-timeouts.md). Workers with a longer `failure-timeout` than the controller's are fenced for ever
-- [N9](bug-N9-dns-rebinding-with-insecure.md). With `--insecure`, a web page can read keys and rescale
-- [N11](bug-N11-local-kafka-admits-any-certificate.md). The Kafka of `up --secrets` admits any certificate of the authority
-- [K47](bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
-- [K48](bug-K48-clock-outside-the-certificate.md). A node whose clock is outside its certificate's dates exits
-- [K22](bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
-- [C13](bug-C13-clock-jump-stops-the-schedule.md). A forward jump of the leader's clock turns the schedule off
-- [C14](bug-C14-no-load-after-reset-input.md). After `reset-input` on a re-created topic, the load policy sees no load
-- [E1](bug-E1-no-collection-while-a-savepoint-waits.md). Nothing was collected while a savepoint waited for its cut
-- [E10](bug-E10-directories-above-a-cluster.md). The directories above a local cluster's are not checked
-- [E11](bug-E11-cluster-record-is-readable.md). Other users can read `cluster.json` in a directory that was open already
-- [E20](bug-E20-silence-when-commits-slow-down.md). A worker published nothing for a minute when its commits slowed down
-- [E9](bug-E9-deletions-above-a-working-set.md). Deletions above a saved working set are not merged away within a day
-- [G21](bug-G21-trimmed-fence-in-the-place-of-a-lost-commit.md). A worker missed a fence in a lost commit's place once that was trimmed
-- [G22](bug-G22-lost-journal-tail-on-kafka-3-9.md). On Kafka 3.9 a failover took a restarted journal for one that could have lost nothing
-- [G23](bug-G23-needless-wait-for-last-batches.md). A failover waited for a worker that was known to be gone, and afresh under each leader
-- [G8](bug-G8-second-loss-of-an-output.md). An output's second, deeper loss went unnoticed
-- [H2](bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stayed good for too long if a node and the journal's broker shared a wrong clock
-- [H21](bug-H21-floor-outlasts-an-earlier-leader.md). A record was published twice after a leader came back in an unclean election
-- [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
-- [I2](bug-I2-brokers-clock-blocks-a-new-worker.md). One broker's wrong clock stopped a job with a time to live once a worker restarted
-- [I20](bug-I20-pledges-and-an-unclean-election.md). Pledges left out a replica that an unclean election could choose
-- [I3](bug-I3-leader-cut-from-an-output.md). A failover waits while the leading controller is cut off from an output's broker
-- [I5](bug-I5-lease-awaits-a-lost-tail.md). A broker whose copy of the quorum's log lost a long tail serves nobody for a while
-- [I6](bug-I6-files-that-nobody-deleted.md). A disk's probe, and late copies of the control state, were never deleted
-- [I7](bug-I7-no-leader-from-an-earlier-question.md). A first call to a distant broker could fail with "no leader"
-- [J1](bug-J1-sorted-sets-broke-sound-types.md). Sorting sets in JSON broke sound types
-- [J2](bug-J2-fingerprint-needs-a-hash.md). A flow with two branches failed on records with no usable hash
-- [M1](bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
-- [O1](bug-O1-expiry-that-cannot-be-read.md). A very short producer expiry that the job may not read leaves its outputs unguarded
-- [Q10](bug-Q10-two-readers-share-a-turn.md). Two readers of one partition shared a turn at very large batches
-- [Q20](bug-Q20-late-listing-sends-a-range-back.md). A late listing sent a sound range on its way back
-- [Q22](bug-Q22-faltering-follower-stops-idleness.md). A follower that faltered now and then kept a partition from going idle
-- [Q4](bug-Q4-spans-of-a-joined-range.md). A joined range held the spans of all its parts in memory at once
-- [Q5](bug-Q5-job-started-from-a-damaged-savepoint.md). A job started from a damaged savepoint, and stopped half way
-- [Q7](bug-Q7-untrue-answers-about-deleted-savepoints.md). Two untrue answers about deleted savepoints
-- [T1](bug-T1-abandoned-cut-stays-paused.md). A deposed controller left a savepoint's pause standing
-- [U1](bug-U1-sound-keys-refused.md). The trial of keys refused a sound job for good, even from its own savepoint
-- [U5](bug-U5-wrong-controller-ready-at-first.md). A controller with other code said that it was ready until it had read the control log
-- [W1](bug-W1-readers-key-reaches-the-codec.md). A reader's key can make a trusting codec exhaust a node's heap
-- [X2](bug-X2-move-waits-for-an-unrelated-fence.md). A move held requests back for 11.5 s after a change of leader, or a fence elsewhere
-- [X21](bug-X21-lone-new-worker-is-never-used.md). A job that was short of workers did not use its only one with new code
-- [X22](bug-X22-codec-that-differs-in-each-process.md). A codec with a constant that differs in each process grew the control state for ever
-- [X4](bug-X4-trial-refuses-a-codec-that-encrypts.md). The trial refused an unchanged codec that encrypts
-- [Y1](bug-Y1-assignments-pile-up.md). Assignments piled up in the leader while the control log took no writes
-- [Y2](bug-Y2-leader-alone-with-dead-workers.md). A leader that was cut off with only dead workers kept the lead
-- [Y22](bug-Y22-replace-journal-waits-for-a-handler.md). A lost journal could not be replaced while a handler hung
-- [Y3](bug-Y3-clock-set-back-undoes-a-rescale.md). A clock that was set back undid an operator's rescale
-- [Y4](bug-Y4-worker-cut-from-its-input.md). A worker that alone cannot read its input keeps its ranges
-- [Y5](bug-Y5-probes-by-name-refused.md). A node with `--insecure` refused probes that came by an unlisted name
-- [Y6](bug-Y6-connection-during-a-renewal.md). A connection that was accepted during a renewal kept the removed authority
-- [Z10](bug-Z10-zstd-windows-outside-the-heap.md). Very large zstd batches can take over 500 MB outside a worker's heap
-- [Z12](bug-Z12-sets-that-only-their-field-can-write.md). A set could not be written if its elements needed their field's annotations
-- [Z6](bug-Z6-fifth-partition-starves.md). Four partitions with very large batches could keep a fifth waiting for ever
-- [Z8](bug-Z8-idle-buffers-of-large-values.md). Values of 4 MB in several ranges ran a worker out of memory after a failover
-- [G11](bug-G11-offline-output-asked-for-every-term.md). An offline output was asked again and again for every fenced term
-- [F11](bug-F11-no-verdict-without-a-savepoint.md). `tidewater chaos --job shop` gave no verdict if no savepoint was completed
-- [F12](bug-F12-no-verdict-after-expired-output.md). `tidewater chaos` could end in `expired-output` with no verdict
-- [K59](bug-K59-milder-quota.md). The `quota` fault had been made milder
-- [K60](bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
-- [K61](bug-K61-lost-objects-on-fresh-workers.md). `lost-objects` tested only workers that had just restarted
-- [K62](bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
-- [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
-- [K66](bug-K66-changed-tests-with-no-second-reader.md). Changes to fault tests had had no second reader
-- [E21](bug-E21-one-broker-led-everything.md). In the check of the promises, one broker led every partition
-- [Y30](bug-Y30-ranges-differ-after-a-hang.md). After a hang, the ranges of a partition differed on which events were late
-- [E40](bug-E40-retry-into-a-wiped-partition.md). A worker's own retry repeats a batch in a wiped partition
-- [G40](bug-G40-late-results-forgotten-by-the-next-leader.md). A wide job's next leader did not look for a lost commit's late results
-- [TC1](bug-TC1-timers-see-the-watermark-go-back.md). A key's processing-time timers saw the watermark go back
-- [TC2](bug-TC2-small-records-with-large-results.md). A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good
-- [TC3](bug-TC3-stall-behind-a-trimmed-span.md). Ranges stalled for ever behind a released epoch whose span had been trimmed
-- [TC4](bug-TC4-join-behind-a-function-does-not-wait.md). A join did not wait for its table if the stream first passed a function or a window
-- [TK1](bug-TK1-compacted-table.md). An outage and a compacted table gave wrong joins
-- [TK2](bug-TK2-requests-out-of-order-without-a-partitioner.md). With `Partitioner.NONE`, one key's requests to a service ran together and out of order
-- [TK3](bug-TK3-json-null.md). `JsonCodec` committed `null`, which it could not read
-- [TK4](bug-TK4-json-without-its-fields.md). `JsonCodec` wrote `{}` for a value whose fields it could not see
-- [TK5](bug-TK5-json-inputs-past-the-rules.md). Three inputs got past `JsonCodec`'s rules for bad records
-- [TK6](bug-TK6-a-failed-view-says-no-state.md). A read said that a key had no state if its view met a `BadRecordException`
-- [TK8](bug-TK8-late-event-loses-its-time.md). A late event lost its time
-- [TO1](bug-TO1-savepoint-of-an-upgrade-has-the-new-format.md). The savepoint that `upgrade` took to go back to could have the new format
-- [TO2](bug-TO2-repeats-behind-the-watermark.md). After a remedy, a window blocked on every repeated record
-- [TO3](bug-TO3-import-drops-fields.md). An import dropped fields of JSON state, and forgot what was abandoned
-- [TO4](bug-TO4-time-to-live-changes-its-clock.md). An upgrade that changed the clock of a time to live deleted live state
-- [TO5](bug-TO5-copy-makes-events-late.md). `savepoint copy-unread` made events late that were on time
-- [TO6](bug-TO6-export-after-a-time-to-live.md). After a state was given a time to live, its job's exports could not be imported
-- [TO7](bug-TO7-going-back-to-a-stop-repeats-results.md). Going back to a savepoint that had stopped its job repeated results without consent
-- [TO8](bug-TO8-up-after-vouching.md). After `--same-fields`, `up` refused to replace a dead process
-- [TR1](bug-TR1-savepoint-holds-up-replace-journal.md). `replace-journal` waited for ever for a savepoint that needed the lost journal
-- [Y40](bug-Y40-too-many-hangs-change-what-is-late.md). After more than 256 hangs, the ranges of a partition differed on which events were late
-- [L40](bug-L40-timers-with-reserved-tags.md). A timer whose tag began with U+0001 or U+0002 never fired
-- [TC5](bug-TC5-state-expires-before-the-first-watermark.md). Before the first watermark, state that a processing-time timer wrote expired at once
-- [TC6](bug-TC6-an-upsert-goes-back-after-an-eviction.md). An upsert topic ended on a key's old value if the key left the cache in mid-commit
-- [TK10](bug-TK10-avro-resolutions.md). An upgrade of an Avro schema could change stored values
-- [TK13](bug-TK13-case-of-a-sealed-interface.md). A read by name left out which case of a sealed interface a value is
-- [TK14](bug-TK14-a-table-waits-for-a-stream.md). After two joins in a row, a third join's whole backlog was joined with nothing
-- [TK9](bug-TK9-a-pause-times-requests-out.md). A short pause of a worker made its open requests time out, and the job's fallback was committed
-- [TO10](bug-TO10-copy-of-an-input-that-grew-twice.md). After two growths, `copy-unread --key-order partitions` reordered a key's events
-- [TO9](bug-TO9-journal-lost-after-an-orderly-stop.md). A journal that was lost after an orderly stop cost all state
-- [X40](bug-X40-avro-and-protobuf-change-values.md). `AvroCodec` and `ProtobufCodec` wrote some values as other values
-- [E41](bug-E41-restore-adopts-a-grown-output.md). A job from a savepoint adopted a grown output unasked
-- [TA1](bug-TA1-import-changes-a-clock.md). An import let a time to live change its clock
-- [TA2](bug-TA2-sound-json-inputs-refused.md). The new rules for JSON inputs refused sound records
-- [TA3](bug-TA3-json-losses-that-passed.md). Four losses passed `JsonCodec`'s comparison
-- [TA4](bug-TA4-avro-losses-that-passed.md). Three losses passed `AvroCodec`'s check
-- [TA5](bug-TA5-clock-that-was-never-noted.md). A job that came from an earlier build never had its clock noted
-- [TB1](bug-TB1-table-in-a-backlog.md). Compaction during a table's first load gave wrong joins
-- [TD1](bug-TD1-savepoint-with-no-copier.md). `replace-journal --go-back` waited for ever for a savepoint whose worker had died
-- [TK11](bug-TK11-blocked-on-the-first-record.md). A job that was blocked on its first record skipped what retention deleted
-- [TK12](bug-TK12-late-change-of-as-table.md). A table from `asTable()` lost a late change for good
-- [X41](bug-X41-number-for-an-enum.md). `JsonCodec` took a number in an input for an enum's constant
-- [X42](bug-X42-order-of-a-keys-getters.md). A JSON key with several getters had other bytes in another process
-- [X43](bug-X43-abandoned-name-in-another-stage.md). A name that was abandoned in one stage later dropped another stage's state unasked
-- [TB2](bug-TB2-way-out-blocks-again.md). The way out of a blocked `joinAsOf` table blocked again
-- [TE1](bug-TE1-as-table-in-a-backlog.md). Compaction during the first load of an `asTable()` gave a wrong join
-- [TE2](bug-TE2-late-row-mapped-twice.md). A late row was mapped once for each join
-- [TE4](bug-TE4-on-late-replaced.md). A join replaced the author's own `onLate`
-- [TE5](bug-TE5-eleventh-pause.md). A long call that met eleven pauses still committed the job's fallback
-- [TE6](bug-TE6-early-timer-keeps-a-value-alive.md). One early timer kept a value from expiring for a whole backfill
-- [TF1](bug-TF1-getter-with-a-default.md). JSON state whose getter gives a default for null blocked its range
-- [TF2](bug-TF2-number-for-an-enum-with-codes.md). A number in a JSON input passed for a constant of an enum whose codes are text
-- [TF3](bug-TF3-order-lost-behind-an-interface.md). JSON state lost its order where a field was declared by an interface
-- [Y41](bug-Y41-a-removal-from-an-expiring-list-takes-too-much.md). A removal from a list with a time to live took elements that an earlier event should still see
-- [TF6](bug-TF6-import-with-a-shared-abandoned-name.md). An export could not be imported if one stage had abandoned a name that another keeps
-- [TF7](bug-TF7-import-adopts-a-grown-output.md). A job from an imported export adopted a grown output unasked
-- [TG1](bug-TG1-null-that-came-back-as-a-default.md). A null in JSON state came back as its field's default
-- [TG2](bug-TG2-own-late-function-changed-the-row.md). A job's own function for late events could change the row that a join got
-- [TG3](bug-TG3-late-rows-in-the-order-of-the-joins.md). Late rows took a flow's branches in another order, and blocked a sound job
-- [TG4](bug-TG4-number-for-an-enum-with-letters.md). A number in a JSON input passed for a constant of an enum whose codes are letters
-- [TG5](bug-TG5-default-beside-a-set.md). JSON state with a getter's default and a set blocked its range
-- [TG6](bug-TG6-one-growth-and-a-clock-that-steps-back.md). A refusal sent the copy of an input that had grown once into the wrong order
-- [TG7](bug-TG7-own-late-function-saw-a-changed-row.md). A job's own function for late events saw a row that a map had changed
-- [TG8](bug-TG8-default-of-an-oddly-named-field.md). A getter's default blocked its range if Jackson named the property differently
-- [TJ1](bug-TJ1-another-getter-excused-a-null.md). Another field's getter let a null in JSON state come back as a default
-- [TJ2](bug-TJ2-default-in-a-class-with-no-setter.md). A getter's default still blocked its range if the class had no setter
+- [B1](bugs/bug-B1-emptied-last-leader.md). A broker with an empty disk became the leader, and the others erased their records
+- [B2](bugs/bug-B2-old-broker-disk.md). A broker with an old disk voted at once, and acknowledged events were erased
+- [K4](bugs/bug-K4-lost-input-tail.md). An input that lost its tail had new records skipped
+- [K11](bugs/bug-K11-few-replicas.md). A job that was made while a broker restarted got too few replicas
+- [B3](bugs/bug-B3-held-back-batch.md). A batch that a network cut held back was written again once the broker had forgotten its producer
+- [L1](bugs/bug-L1-blocked-output-killed-controllers.md). One blocked output record, a few minutes and a failover killed every controller
+- [K7](bugs/bug-K7-frozen-clocks.md). A worker that was frozen together with its clocks published a result again, out of order
+- [L9](bugs/bug-L9-frozen-in-mid-send.md). A worker that was frozen in mid-send past the producer's expiry repeated a batch
+- [C1](bugs/bug-C1-failover-in-mid-upgrade.md). The keys of the only upgraded worker stayed down, although spares with the new code were waiting
+- [A10](bugs/bug-A10-old-workers-erase-a-new-field.md). After a failover in mid-upgrade, old workers erased a field that the new code had added
+- [K9](bugs/bug-K9-renamed-field.md). An upgrade that renamed a record's field was accepted, and every total started from zero
+- [A1](bugs/bug-A1-fields-of-a-json-key.md). An upgrade that changed the fields of a JSON key was accepted, and every key started from nothing
+- [V6](bugs/bug-V6-type-of-a-protobuf-field.md). An upgrade that changed the type of a Protobuf field was accepted, and every stored value read as zero
+- [C2](bugs/bug-C2-controller-with-other-code.md). A controller with other code wrote a "complete" savepoint that held none of the state, or crashed for ever
+- [C7](bugs/bug-C7-first-controllers-input.md). A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named
+- [A15](bugs/bug-A15-outage-counts-as-idleness.md). With idleAfter, an outage of Kafka made events late
+- [K3](bugs/bug-K3-clock-jump-expires-state.md). A worker's clock that jumped deleted state and fired timers
+- [A3](bugs/bug-A3-table-loses-a-row.md). A table lost a row that was deleted and inserted again, or whose update came late
+- [C5](bugs/bug-C5-stop-at-a-savepoint.md). No job could be stopped at a savepoint, so the job that took over repeated results
+- [C3](bugs/bug-C3-copy-unread.md). `savepoint copy-unread` reordered a key's events, and its copies could expire or lose their timestamps
+- [K2](bugs/bug-K2-store-copy.md). A copy of the store passed for the store for ever
+- [S2](bugs/bug-S2-errors-kill-workers.md). An `Error` from a job's code killed every worker in turn
+- [N1](bugs/bug-N1-large-view.md). One read of a view over 32 MiB crashed every worker
+- [N2](bugs/bug-N2-cyclic-value.md). A read by name of a value whose parts refer to their parent killed the controllers
+- [N3](bugs/bug-N3-many-large-reads.md). One read of many large values used up the heap of one worker after another
+- [V2](bugs/bug-V2-warm-up-shares-objects.md). A spare's warm-up shared objects with the real job
+- [L2](bugs/bug-L2-input-budget.md). A compressed backlog made a worker run out of memory at every start
+- [A5](bugs/bug-A5-batch-over-64-mib.md). One record of 2 KB stopped a partition, and no remedy got past it
+- [F2](bugs/bug-F2-backlog-fence-loop.md). A backlog of small zstd batches had a healthy worker fenced again and again
+- [C6](bugs/bug-C6-another-jobs-controller.md). A node took another job's controller for its own
+- [E3](bugs/bug-E3-idle-while-followers-stall.md). A partition whose followers had stalled passed for idle
+- [Y21](bugs/bug-Y21-kills-decide-the-watermark.md). Two kills in one call changed which events were late
+- [K14](bugs/bug-K14-compacted-input.md). Compaction of an input dropped acknowledged events
+- [F10](bugs/bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
+- [K34](bugs/bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
+- [K30](bugs/bug-K30-strangers-record-between-stages.md). A stranger's record was taken as the job's own
+- [K28](bugs/bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
+- [F4](bugs/bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
+- [K12](bugs/bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results
+- [K27](bugs/bug-K27-lost-output-tail.md). An output that lost its tail lost results in silence
+- [A13](bugs/bug-A13-upsert-order.md). An upsert topic could end on an old value, depending on where the commits fell
+- [F7](bugs/bug-F7-healthy-while-an-output-hangs.md). A partition gives no results while the job is called healthy
+- [L3](bugs/bug-L3-producer-state-older-than-a-day.md). After two days' stop, an output blocks although the broker remembers its producer
+- [K21](bugs/bug-K21-grown-output.md). After an output gains partitions, keys go to the wrong one
+- [K24](bugs/bug-K24-skipped-record-comes-late.md). A record that an operator skipped can still appear, out of order
+- [K26](bugs/bug-K26-compacted-output-and-short-expiry.md). A compacted output repeats batches if the brokers forget producers in under a day
+- [L10](bugs/bug-L10-append-by-name.md). On Kafka 3.9, a fenced worker that slept through `replace-journal` repeated a commit's outputs
+- [A9](bugs/bug-A9-sides-of-a-join.md). An upgrade that wrote a join from its other side was accepted, and read stored orders as payments
+- [A16](bugs/bug-A16-abandoned-state-comes-back.md). Abandoned state came back, as timers in the job's own function and as old values
+- [C10](bugs/bug-C10-worker-that-missed-an-upgrade.md). A worker that had missed an upgrade was admitted beside code whose records it could not read
+- [V9](bugs/bug-V9-answers-and-encodings.md). A call that was run again got the answer that it had changed, and Avro and Protobuf broke the rules for codecs
+- [K39](bugs/bug-K39-join-before-its-table.md). A join did not wait for its table
+- [K29](bugs/bug-K29-a-brokers-wrong-clock.md). One broker's wrong clock can let a batch in twice
+- [A4](bugs/bug-A4-many-records-of-one-instant.md). Many records of one key and timestamp blocked a join or inTimeOrder for good
+- [A6](bugs/bug-A6-shared-state-name.md). A function and an aggregate shared their state if it had the same name
+- [A14](bugs/bug-A14-skipped-sliding-window.md). Skipping the timer of one sliding window lost the windows after it
+- [K38](bugs/bug-K38-timer-skip-never-spent.md). A skip of a timer was never spent, and then skipped another
+- [K40](bugs/bug-K40-reads-show-expired-state.md). A read by key showed state that had expired
+- [A17](bugs/bug-A17-five-silent-mistakes.md). Five smaller ways to a wrong result with no error
+- [S8](bugs/bug-S8-list-walk-misses-additions.md). A walk over a list missed what was added once the list had been emptied
+- [K5](bugs/bug-K5-damage-in-the-store-goes-unseen.md). Damage in the store went unseen, and a restart destroyed the last good copy
+- [R4](bugs/bug-R4-latest-differs-between-shards.md). A shard of `import --start latest` that runs later skips events
+- [R5](bugs/bug-R5-partial-import-called-complete.md). An import that lacks part of its input is called complete
+- [K13](bugs/bug-K13-empty-start-on-a-new-kafka.md). On a Kafka that was made again, the job starts empty beside its own files
+- [C11](bugs/bug-C11-refused-up.md). After a refused `up --from-savepoint`, a local cluster could never be started again
+- [C8](bugs/bug-C8-lost-claim.md). After `accept-store`, the savepoint that a job still read was shown as unused
+- [N12](bugs/bug-N12-worker-directory.md). A worker deleted a store that was at `DIR/runs`, and everything under `DIR/warm-up`
+- [K32](bugs/bug-K32-savepoint-objects-deleted-unseen.md). A savepoint's objects could be deleted with no warning
+- [C9](bugs/bug-C9-early-deletion.md). A job that was restored on other partitions could not start once its unused savepoint was deleted
+- [K31](bugs/bug-K31-savepoint-with-no-topic-id.md). A savepoint with no topic id is restored on any topic of that name
+- [R6](bugs/bug-R6-late-deletion-hits-the-next-import.md). A late request of a deletion destroyed the next import of that id
+- [R7](bugs/bug-R7-edited-meter-loses-a-slot.md). Editing a meter of 0.1 in an export drops its newest slot
+- [C15](bugs/bug-C15-misspelt-state.md). An import took a misspelt state name if the value was given as bytes
+- [K6](bugs/bug-K6-purged-control-log.md). A purged control log cost all state since the last savepoint
+- [K33](bugs/bug-K33-lost-journal-and-a-stopped-worker.md). A lost journal cost all state since the last savepoint if any worker had stopped
+- [N4](bugs/bug-N4-numeric-keys.md). `get` of one numeric key said that it had no state, or showed another key's
+- [V7](bugs/bug-V7-keys-as-written.md). A read by name missed a key that its producer wrote in another way than its codec
+- [K16](bugs/bug-K16-record-that-exhausts-the-heap.md). One record that exhausts the heap kills every worker, and nothing names it
+- [A8](bugs/bug-A8-forced-skip-reads-time.md). With event time, `skip-record --force` did not skip a record that kills workers
+- [K17](bugs/bug-K17-view-that-hangs.md). A view that hangs lets a reader kill one worker with each read
+- [V4](bugs/bug-V4-handlers-that-hang.md). 32 handlers that hung stopped all of a worker's services, reads and metrics
+- [V1](bugs/bug-V1-answers-behind-a-slow-request.md). One slow request ran every worker out of memory
+- [K41](bugs/bug-K41-spares-repeat-effects.md). Spares ran a job's code on real records, with all its own effects
+- [S9](bugs/bug-S9-state-on-another-thread.md). State that was read from a parallel stream gave wrong values
+- [L4](bugs/bug-L4-blocked-range-fills-heap.md). One blocked range made its worker run out of memory
+- [S1](bugs/bug-S1-unsaved-spans.md). Restarts while the store took no uploads left a range that no worker could load
+- [S4](bugs/bug-S4-hot-key-fold.md). One hot key with a map ran its worker out of memory in a snapshot
+- [F5](bugs/bug-F5-leader-that-cannot-reach-workers.md). A leader that hears the workers but cannot reach them fences them all
+- [F8](bugs/bug-F8-work-for-a-worker-that-is-cut-off.md). A worker that cannot reach Kafka or the store is given work
+- [N6](bugs/bug-N6-workers-with-different-parameters.md). Workers of one local cluster get different parameters
+- [N13](bugs/bug-N13-seven-small-faults-of-the-node.md). Seven small faults of commands, tokens and settings
+- [N10](bugs/bug-N10-other-users-of-the-machine.md). `--secrets` does not keep out other users of the machine
+- [N8](bugs/bug-N8-ready-holds-up-the-liveness-probe.md). Callers with no token can make a worker with slow calls fail its liveness probe
+- [D1](bugs/bug-D1-log-deleted-by-hand.md). A broker whose log had been deleted by hand led it, and the others erased theirs
+- [D2](bugs/bug-D2-two-old-disks-of-five.md). Two old disks among five voters erased what the quorum had committed
+- [D3](bugs/bug-D3-torn-earlier-segment.md). A log with a torn segment before its last was taken to be whole
+- [D4](bugs/bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
+- [E12](bugs/bug-E12-idle-behind-slow-writes.md). A partition passes for idle while its events wait behind slow writes
+- [E2](bugs/bug-E2-trial-that-never-ends.md). A slow worker with new code could not join a busy job
+- [E4](bugs/bug-E4-deposed-broker-makes-a-producer-repeat.md). A deposed broker made an idempotent producer write a batch twice
+- [E7](bugs/bug-E7-replace-journal-drops-receipts.md). After `replace-journal`, an output's loss of earlier results goes unseen
+- [E8](bugs/bug-E8-partial-old-file-is-overwritten.md). An old file with only part of a range is overwritten from a damaged store
+- [G1](bugs/bug-G1-trim-of-a-replaced-journal.md). A leader that woke from a freeze could trim a replaced journal
+- [G10](bugs/bug-G10-fence-in-the-place-of-a-lost-commit.md). A worker missed a fence that lay at the offset of a lost commit
+- [G20](bugs/bug-G20-held-commit-lands-behind-the-fence.md). A commit that was held up landed behind a fence, and counted
+- [G24](bugs/bug-G24-claim-in-the-place-of-a-lost-record.md). A leader missed a claim that lay at the offset of a lost record
+- [G5](bugs/bug-G5-unchecked-outputs-fill-the-control-log.md). A large fleet that restarted could fill the control log with unchecked outputs
+- [G6](bugs/bug-G6-offline-output-and-a-lost-journal-tail.md). A journal's lost tail doubled results if an output stayed offline for over a minute
+- [G7](bugs/bug-G7-recovery-forgets-a-stop.md). `--recover-job` woke a job that had stopped for good
+- [H1](bugs/bug-H1-skip-and-a-stamp-that-is-ahead.md). A skipped record comes late if the journal's broker was a few minutes ahead
+- [H20](bugs/bug-H20-worker-and-journal-share-a-wrong-time.md). A wrong clock that a worker shared with its journal's broker expired state and made events late
+- [H3](bugs/bug-H3-state-of-a-topic-that-was-compacted.md). Expired producer state is believed once compaction has been turned off
+- [H4](bugs/bug-H4-lagging-broker-hides-a-growth.md). A broker that is behind lets a job go on with an output's old number of partitions
+- [H5](bugs/bug-H5-controller-stopped-right-after-its-workers.md). An orderly stop leaves results in doubt if the controller is stopped right after the workers
+- [I4](bugs/bug-I4-slow-disks-close-brokers.md). Slow disks keep a cluster of `tidewater broker` from serving
+- [O2](bugs/bug-O2-many-carried-backlogs.md). Many fenced terms that had carried their backlogs could still fill a controller's memory
+- [P1](bugs/bug-P1-fresh-copy-of-the-store.md). A fresh copy of the store passed for it under a running worker, or on a new leader
+- [Q1](bugs/bug-Q1-copy-of-a-compacted-input.md). `savepoint copy-unread` copied what compaction had left, and said nothing
+- [Q2](bugs/bug-Q2-unfinished-copy-waived.md). `--skip-lost-input` also let a job start on an unfinished copy
+- [Q21](bugs/bug-Q21-followers-unwatched-between-reads.md). Followers went unwatched between two reads
+- [Q3](bugs/bug-Q3-middle-of-an-export.md). An import of only the middle of an export was called complete
+- [Q6](bugs/bug-Q6-one-failed-write-dropped-old-files.md). One failed write made a restarted worker drop its old files
+- [Q8](bugs/bug-Q8-replica-under-a-running-worker.md). An exact replica of the store passes for it under a running worker
+- [Q9](bugs/bug-Q9-shards-with-different-offsets.md). Shards that were given different files of offsets made a complete savepoint
+- [U2](bugs/bug-U2-changes-that-descriptions-missed.md). An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set
+- [U3](bugs/bug-U3-field-returns-by-another-path.md). A field that was given up could come back where its type was used a second time
+- [U4](bugs/bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
+- [X1](bugs/bug-X1-kills-block-a-sound-call.md). Kills could block a sound record, or decline a key's view, until an operator came
+- [X3](bugs/bug-X3-view-that-hangs-for-many-keys.md). A reader could still end a worker with each new key whose view hangs
+- [Z1](bugs/bug-Z1-stranger-copies-a-log.md). A stranger could copy logs from brokers, or give them forged ones
+- [Z11](bugs/bug-Z11-function-hides-a-changed-record.md). A function that caught its own exceptions hid a branch's change to a shared record
+- [Z13](bugs/bug-Z13-same-input-was-overruled.md). `--fresh-input` overruled `--same-input` in silence
+- [Z14](bugs/bug-Z14-unfinished-copy-of-another-savepoint.md). A job started on an unfinished copy that had been made for another savepoint
+- [Z2](bugs/bug-Z2-log-deleted-after-a-clean-stop.md). A log that was deleted after a clean stop could be elected while it caught up
+- [Z3](bugs/bug-Z3-handler-consumes-its-request.md). A service whose handler consumed its request was asked twice, and the second answer counted
+- [Z4](bugs/bug-Z4-timers-of-a-namesake.md). A removed operator's timers still fired if any state was named after it
+- [Z5](bugs/bug-Z5-json-names-that-hash-alike.md). `JsonCodec` and the metering job rejected sound records because of the names in other records
+- [Z7](bugs/bug-Z7-shards-with-other-lines.md). Shards that were given different files about the same keys made a complete savepoint
+- [Z9](bugs/bug-Z9-protobuf-list-becomes-a-map.md). An upgrade could turn a repeated Protobuf field into a map, which drops repeats
+- [L8](bugs/bug-L8-first-address-only.md). A node tried only the first address of a broker's name
+- [R9](bugs/bug-R9-topic-slow-to-show.md). A controller exited, and said to create a topic that it had just created
+- [K51](bugs/bug-K51-kafka-3-9-and-lost-disks.md). On Kafka 3.9 an emptied voter cannot join, and a lone copy's lost tail cannot be seen
+- [F9](bugs/bug-F9-joining-while-an-output-is-offline.md). While any partition of any output is offline, a worker that joins processes nothing
+- [L7](bugs/bug-L7-clock-step-while-the-journal-is-lost.md). If a worker's clock was stepped while the journal was lost, `replace-journal` never ended
+- [R2](bugs/bug-R2-marks-grow-with-the-square.md). Marks alone keep a worker with many partitions from doing its work
+- [R3](bugs/bug-R3-unreadable-commit-of-marks.md). A round of marks can make a commit that no controller can read
+- [A7](bugs/bug-A7-json-that-cannot-be-read.md). `JsonCodec` committed state that it could not read, which blocked the range and every upgrade
+- [V8](bugs/bug-V8-field-of-a-set-element.md). An upgrade that removed a field of a record in a set was accepted, and then a range blocked
+- [A12](bugs/bug-A12-timer-before-watermark.md). A processing-time timer before a window blocked the job at its start
+- [R8](bugs/bug-R8-cut-read.md). A read from S3 that was cut short was never tried again
+- [K44](bugs/bug-K44-store-slower-than-the-timeouts.md). A store that was always slower than the fixed timeouts stopped the job for good
+- [K20](bugs/bug-K20-deleted-state-keeps-its-space.md). Deleted state kept its space and its bytes
+- [K49](bugs/bug-K49-files-of-a-dead-repartitioning.md). A controller that died while it repartitioned a savepoint left files for ever
+- [S6](bugs/bug-S6-view-of-a-huge-key.md). One read kept all that its view scanned in memory
+- [V5](bugs/bug-V5-timed-out-request-still-open.md). A request that timed out freed its place although it was still open
+- [K18](bugs/bug-K18-parked-inside-synchronized.md). A busy worker hung if a call was parked inside `synchronized`
+- [K42](bugs/bug-K42-hang-on-old-state.md). A call that hangs only on old state blocks a sound record
+- [R1](bugs/bug-R1-many-ranges.md). A worker with about 2,000 ranges processed nothing
+- [S7](bugs/bug-S7-copies-side-by-side.md). Calls of several ranges held their copies of large maps at once
+- [S5](bugs/bug-S5-long-map-keys.md). Long map keys filled the heap, unseen by the cache's budget
+- [S10](bugs/bug-S10-values-over-a-mebibyte.md). Values of a little over 1 MiB ran a worker out of memory after a failover
+- [K65](bugs/bug-K65-seed-10611728.md). The simulator's seed 10611728 does not catch up within its minute
+- [K43](bugs/bug-K43-sick-worker-keeps-its-ranges.md). A sick worker keeps its ranges
+- [K19](bugs/bug-K19-active-worker-with-no-ranges.md). A worker is left active with no ranges
+- [C12](bugs/bug-C12-unequal-failure-timeouts.md). Workers with a longer `failure-timeout` than the controller's are fenced for ever
+- [N9](bugs/bug-N9-dns-rebinding-with-insecure.md). With `--insecure`, a web page can read keys and rescale
+- [N11](bugs/bug-N11-local-kafka-admits-any-certificate.md). The Kafka of `up --secrets` admits any certificate of the authority
+- [K47](bugs/bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
+- [K48](bugs/bug-K48-clock-outside-the-certificate.md). A node whose clock is outside its certificate's dates exits
+- [K22](bugs/bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
+- [C13](bugs/bug-C13-clock-jump-stops-the-schedule.md). A forward jump of the leader's clock turns the schedule off
+- [C14](bugs/bug-C14-no-load-after-reset-input.md). After `reset-input` on a re-created topic, the load policy sees no load
+- [E1](bugs/bug-E1-no-collection-while-a-savepoint-waits.md). Nothing was collected while a savepoint waited for its cut
+- [E10](bugs/bug-E10-directories-above-a-cluster.md). The directories above a local cluster's are not checked
+- [E11](bugs/bug-E11-cluster-record-is-readable.md). Other users can read `cluster.json` in a directory that was open already
+- [E20](bugs/bug-E20-silence-when-commits-slow-down.md). A worker published nothing for a minute when its commits slowed down
+- [E9](bugs/bug-E9-deletions-above-a-working-set.md). Deletions above a saved working set are not merged away within a day
+- [G21](bugs/bug-G21-trimmed-fence-in-the-place-of-a-lost-commit.md). A worker missed a fence in a lost commit's place once that was trimmed
+- [G22](bugs/bug-G22-lost-journal-tail-on-kafka-3-9.md). On Kafka 3.9 a failover took a restarted journal for one that could have lost nothing
+- [G23](bugs/bug-G23-needless-wait-for-last-batches.md). A failover waited for a worker that was known to be gone, and afresh under each leader
+- [G8](bugs/bug-G8-second-loss-of-an-output.md). An output's second, deeper loss went unnoticed
+- [H2](bugs/bug-H2-node-and-broker-share-a-wrong-clock.md). A held-back batch stayed good for too long if a node and the journal's broker shared a wrong clock
+- [H21](bugs/bug-H21-floor-outlasts-an-earlier-leader.md). A record was published twice after a leader came back in an unclean election
+- [I1](bugs/bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
+- [I2](bugs/bug-I2-brokers-clock-blocks-a-new-worker.md). One broker's wrong clock stopped a job with a time to live once a worker restarted
+- [I20](bugs/bug-I20-pledges-and-an-unclean-election.md). Pledges left out a replica that an unclean election could choose
+- [I3](bugs/bug-I3-leader-cut-from-an-output.md). A failover waits while the leading controller is cut off from an output's broker
+- [I5](bugs/bug-I5-lease-awaits-a-lost-tail.md). A broker whose copy of the quorum's log lost a long tail serves nobody for a while
+- [I6](bugs/bug-I6-files-that-nobody-deleted.md). A disk's probe, and late copies of the control state, were never deleted
+- [I7](bugs/bug-I7-no-leader-from-an-earlier-question.md). A first call to a distant broker could fail with "no leader"
+- [J1](bugs/bug-J1-sorted-sets-broke-sound-types.md). Sorting sets in JSON broke sound types
+- [J2](bugs/bug-J2-fingerprint-needs-a-hash.md). A flow with two branches failed on records with no usable hash
+- [M1](bugs/bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
+- [O1](bugs/bug-O1-expiry-that-cannot-be-read.md). A very short producer expiry that the job may not read leaves its outputs unguarded
+- [Q10](bugs/bug-Q10-two-readers-share-a-turn.md). Two readers of one partition shared a turn at very large batches
+- [Q20](bugs/bug-Q20-late-listing-sends-a-range-back.md). A late listing sent a sound range on its way back
+- [Q22](bugs/bug-Q22-faltering-follower-stops-idleness.md). A follower that faltered now and then kept a partition from going idle
+- [Q4](bugs/bug-Q4-spans-of-a-joined-range.md). A joined range held the spans of all its parts in memory at once
+- [Q5](bugs/bug-Q5-job-started-from-a-damaged-savepoint.md). A job started from a damaged savepoint, and stopped half way
+- [Q7](bugs/bug-Q7-untrue-answers-about-deleted-savepoints.md). Two untrue answers about deleted savepoints
+- [T1](bugs/bug-T1-abandoned-cut-stays-paused.md). A deposed controller left a savepoint's pause standing
+- [U1](bugs/bug-U1-sound-keys-refused.md). The trial of keys refused a sound job for good, even from its own savepoint
+- [U5](bugs/bug-U5-wrong-controller-ready-at-first.md). A controller with other code said that it was ready until it had read the control log
+- [W1](bugs/bug-W1-readers-key-reaches-the-codec.md). A reader's key can make a trusting codec exhaust a node's heap
+- [X2](bugs/bug-X2-move-waits-for-an-unrelated-fence.md). A move held requests back for 11.5 s after a change of leader, or a fence elsewhere
+- [X21](bugs/bug-X21-lone-new-worker-is-never-used.md). A job that was short of workers did not use its only one with new code
+- [X22](bugs/bug-X22-codec-that-differs-in-each-process.md). A codec with a constant that differs in each process grew the control state for ever
+- [X4](bugs/bug-X4-trial-refuses-a-codec-that-encrypts.md). The trial refused an unchanged codec that encrypts
+- [Y1](bugs/bug-Y1-assignments-pile-up.md). Assignments piled up in the leader while the control log took no writes
+- [Y2](bugs/bug-Y2-leader-alone-with-dead-workers.md). A leader that was cut off with only dead workers kept the lead
+- [Y22](bugs/bug-Y22-replace-journal-waits-for-a-handler.md). A lost journal could not be replaced while a handler hung
+- [Y3](bugs/bug-Y3-clock-set-back-undoes-a-rescale.md). A clock that was set back undid an operator's rescale
+- [Y4](bugs/bug-Y4-worker-cut-from-its-input.md). A worker that alone cannot read its input keeps its ranges
+- [Y5](bugs/bug-Y5-probes-by-name-refused.md). A node with `--insecure` refused probes that came by an unlisted name
+- [Y6](bugs/bug-Y6-connection-during-a-renewal.md). A connection that was accepted during a renewal kept the removed authority
+- [Z10](bugs/bug-Z10-zstd-windows-outside-the-heap.md). Very large zstd batches can take over 500 MB outside a worker's heap
+- [Z12](bugs/bug-Z12-sets-that-only-their-field-can-write.md). A set could not be written if its elements needed their field's annotations
+- [Z6](bugs/bug-Z6-fifth-partition-starves.md). Four partitions with very large batches could keep a fifth waiting for ever
+- [Z8](bugs/bug-Z8-idle-buffers-of-large-values.md). Values of 4 MB in several ranges ran a worker out of memory after a failover
+- [G11](bugs/bug-G11-offline-output-asked-for-every-term.md). An offline output was asked again and again for every fenced term
+- [F11](bugs/bug-F11-no-verdict-without-a-savepoint.md). `tidewater chaos --job shop` gave no verdict if no savepoint was completed
+- [F12](bugs/bug-F12-no-verdict-after-expired-output.md). `tidewater chaos` could end in `expired-output` with no verdict
+- [K59](bugs/bug-K59-milder-quota.md). The `quota` fault had been made milder
+- [K60](bugs/bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
+- [K61](bugs/bug-K61-lost-objects-on-fresh-workers.md). `lost-objects` tested only workers that had just restarted
+- [K62](bugs/bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
+- [K64](bugs/bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
+- [K66](bugs/bug-K66-changed-tests-with-no-second-reader.md). Changes to fault tests had had no second reader
+- [E21](bugs/bug-E21-one-broker-led-everything.md). In the check of the promises, one broker led every partition
+- [Y30](bugs/bug-Y30-ranges-differ-after-a-hang.md). After a hang, the ranges of a partition differed on which events were late
+- [E40](bugs/bug-E40-retry-into-a-wiped-partition.md). A worker's own retry repeats a batch in a wiped partition
+- [G40](bugs/bug-G40-late-results-forgotten-by-the-next-leader.md). A wide job's next leader did not look for a lost commit's late results
+- [TC1](bugs/bug-TC1-timers-see-the-watermark-go-back.md). A key's processing-time timers saw the watermark go back
+- [TC2](bugs/bug-TC2-small-records-with-large-results.md). A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good
+- [TC3](bugs/bug-TC3-stall-behind-a-trimmed-span.md). Ranges stalled for ever behind a released epoch whose span had been trimmed
+- [TC4](bugs/bug-TC4-join-behind-a-function-does-not-wait.md). A join did not wait for its table if the stream first passed a function or a window
+- [TK1](bugs/bug-TK1-compacted-table.md). An outage and a compacted table gave wrong joins
+- [TK2](bugs/bug-TK2-requests-out-of-order-without-a-partitioner.md). With `Partitioner.NONE`, one key's requests to a service ran together and out of order
+- [TK3](bugs/bug-TK3-json-null.md). `JsonCodec` committed `null`, which it could not read
+- [TK4](bugs/bug-TK4-json-without-its-fields.md). `JsonCodec` wrote `{}` for a value whose fields it could not see
+- [TK5](bugs/bug-TK5-json-inputs-past-the-rules.md). Three inputs got past `JsonCodec`'s rules for bad records
+- [TK6](bugs/bug-TK6-a-failed-view-says-no-state.md). A read said that a key had no state if its view met a `BadRecordException`
+- [TK8](bugs/bug-TK8-late-event-loses-its-time.md). A late event lost its time
+- [TO1](bugs/bug-TO1-savepoint-of-an-upgrade-has-the-new-format.md). The savepoint that `upgrade` took to go back to could have the new format
+- [TO2](bugs/bug-TO2-repeats-behind-the-watermark.md). After a remedy, a window blocked on every repeated record
+- [TO3](bugs/bug-TO3-import-drops-fields.md). An import dropped fields of JSON state, and forgot what was abandoned
+- [TO4](bugs/bug-TO4-time-to-live-changes-its-clock.md). An upgrade that changed the clock of a time to live deleted live state
+- [TO5](bugs/bug-TO5-copy-makes-events-late.md). `savepoint copy-unread` made events late that were on time
+- [TO6](bugs/bug-TO6-export-after-a-time-to-live.md). After a state was given a time to live, its job's exports could not be imported
+- [TO7](bugs/bug-TO7-going-back-to-a-stop-repeats-results.md). Going back to a savepoint that had stopped its job repeated results without consent
+- [TO8](bugs/bug-TO8-up-after-vouching.md). After `--same-fields`, `up` refused to replace a dead process
+- [TR1](bugs/bug-TR1-savepoint-holds-up-replace-journal.md). `replace-journal` waited for ever for a savepoint that needed the lost journal
+- [Y40](bugs/bug-Y40-too-many-hangs-change-what-is-late.md). After more than 256 hangs, the ranges of a partition differed on which events were late
+- [L40](bugs/bug-L40-timers-with-reserved-tags.md). A timer whose tag began with U+0001 or U+0002 never fired
+- [TC5](bugs/bug-TC5-state-expires-before-the-first-watermark.md). Before the first watermark, state that a processing-time timer wrote expired at once
+- [TC6](bugs/bug-TC6-an-upsert-goes-back-after-an-eviction.md). An upsert topic ended on a key's old value if the key left the cache in mid-commit
+- [TK10](bugs/bug-TK10-avro-resolutions.md). An upgrade of an Avro schema could change stored values
+- [TK13](bugs/bug-TK13-case-of-a-sealed-interface.md). A read by name left out which case of a sealed interface a value is
+- [TK14](bugs/bug-TK14-a-table-waits-for-a-stream.md). After two joins in a row, a third join's whole backlog was joined with nothing
+- [TK9](bugs/bug-TK9-a-pause-times-requests-out.md). A short pause of a worker made its open requests time out, and the job's fallback was committed
+- [TO10](bugs/bug-TO10-copy-of-an-input-that-grew-twice.md). After two growths, `copy-unread --key-order partitions` reordered a key's events
+- [TO9](bugs/bug-TO9-journal-lost-after-an-orderly-stop.md). A journal that was lost after an orderly stop cost all state
+- [X40](bugs/bug-X40-avro-and-protobuf-change-values.md). `AvroCodec` and `ProtobufCodec` wrote some values as other values
+- [E41](bugs/bug-E41-restore-adopts-a-grown-output.md). A job from a savepoint adopted a grown output unasked
+- [TA1](bugs/bug-TA1-import-changes-a-clock.md). An import let a time to live change its clock
+- [TA2](bugs/bug-TA2-sound-json-inputs-refused.md). The new rules for JSON inputs refused sound records
+- [TA3](bugs/bug-TA3-json-losses-that-passed.md). Four losses passed `JsonCodec`'s comparison
+- [TA4](bugs/bug-TA4-avro-losses-that-passed.md). Three losses passed `AvroCodec`'s check
+- [TA5](bugs/bug-TA5-clock-that-was-never-noted.md). A job that came from an earlier build never had its clock noted
+- [TB1](bugs/bug-TB1-table-in-a-backlog.md). Compaction during a table's first load gave wrong joins
+- [TD1](bugs/bug-TD1-savepoint-with-no-copier.md). `replace-journal --go-back` waited for ever for a savepoint whose worker had died
+- [TK11](bugs/bug-TK11-blocked-on-the-first-record.md). A job that was blocked on its first record skipped what retention deleted
+- [TK12](bugs/bug-TK12-late-change-of-as-table.md). A table from `asTable()` lost a late change for good
+- [X41](bugs/bug-X41-number-for-an-enum.md). `JsonCodec` took a number in an input for an enum's constant
+- [X42](bugs/bug-X42-order-of-a-keys-getters.md). A JSON key with several getters had other bytes in another process
+- [X43](bugs/bug-X43-abandoned-name-in-another-stage.md). A name that was abandoned in one stage later dropped another stage's state unasked
+- [TB2](bugs/bug-TB2-way-out-blocks-again.md). The way out of a blocked `joinAsOf` table blocked again
+- [TE1](bugs/bug-TE1-as-table-in-a-backlog.md). Compaction during the first load of an `asTable()` gave a wrong join
+- [TE2](bugs/bug-TE2-late-row-mapped-twice.md). A late row was mapped once for each join
+- [TE4](bugs/bug-TE4-on-late-replaced.md). A join replaced the author's own `onLate`
+- [TE5](bugs/bug-TE5-eleventh-pause.md). A long call that met eleven pauses still committed the job's fallback
+- [TE6](bugs/bug-TE6-early-timer-keeps-a-value-alive.md). One early timer kept a value from expiring for a whole backfill
+- [TF1](bugs/bug-TF1-getter-with-a-default.md). JSON state whose getter gives a default for null blocked its range
+- [TF2](bugs/bug-TF2-number-for-an-enum-with-codes.md). A number in a JSON input passed for a constant of an enum whose codes are text
+- [TF3](bugs/bug-TF3-order-lost-behind-an-interface.md). JSON state lost its order where a field was declared by an interface
+- [Y41](bugs/bug-Y41-a-removal-from-an-expiring-list-takes-too-much.md). A removal from a list with a time to live took elements that an earlier event should still see
+- [TF6](bugs/bug-TF6-import-with-a-shared-abandoned-name.md). An export could not be imported if one stage had abandoned a name that another keeps
+- [TF7](bugs/bug-TF7-import-adopts-a-grown-output.md). A job from an imported export adopted a grown output unasked
+- [TG1](bugs/bug-TG1-null-that-came-back-as-a-default.md). A null in JSON state came back as its field's default
+- [TG2](bugs/bug-TG2-own-late-function-changed-the-row.md). A job's own function for late events could change the row that a join got
+- [TG3](bugs/bug-TG3-late-rows-in-the-order-of-the-joins.md). Late rows took a flow's branches in another order, and blocked a sound job
+- [TG4](bugs/bug-TG4-number-for-an-enum-with-letters.md). A number in a JSON input passed for a constant of an enum whose codes are letters
+- [TG5](bugs/bug-TG5-default-beside-a-set.md). JSON state with a getter's default and a set blocked its range
+- [TG6](bugs/bug-TG6-one-growth-and-a-clock-that-steps-back.md). A refusal sent the copy of an input that had grown once into the wrong order
+- [TG7](bugs/bug-TG7-own-late-function-saw-a-changed-row.md). A job's own function for late events saw a row that a map had changed
+- [TG8](bugs/bug-TG8-default-of-an-oddly-named-field.md). A getter's default blocked its range if Jackson named the property differently
+- [TJ1](bugs/bug-TJ1-another-getter-excused-a-null.md). Another field's getter let a null in JSON state come back as a default
+- [TJ2](bugs/bug-TJ2-default-in-a-class-with-no-setter.md). A getter's default still blocked its range if the class had no setter
 
 **Open**
-- [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
-- [K10](bug-K10-event-from-the-future.md). One event from the future made its partition late for good
-- [L11](bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
-- [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
-- [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
-- [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
-- [L5](bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
-- [K36](bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
-- [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
-- [E5](bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
-- [E6](bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
-- [H22](bug-H22-probes-in-unused-journals.md). Probes of clocks stay in journal partitions that no term uses
-- [I10](bug-I10-lost-output-tail-on-kafka-3-9.md). On Kafka 3.9 an output's lost tail could go unreported
-- [X20](bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md). Notes that did not fit blocked an upgraded job after a crash or a merge
-- [Y20](bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
-- [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
-- [K67](bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
-- [K68](bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
-- [TF4](bug-TF4-three-growths-and-few-keys.md). After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys
-- [TF5](bug-TF5-missing-primitive-beside-a-setter.md). A missing primitive can be read as 0 if its class has a setter or a creator
+- [A2](bugs/bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
+- [K10](bugs/bug-K10-event-from-the-future.md). One event from the future made its partition late for good
+- [L11](bugs/bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
+- [K37](bugs/bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
+- [V3](bugs/bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
+- [K23](bugs/bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
+- [L5](bugs/bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
+- [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
+- [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
+- [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
+- [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
+- [H22](bugs/bug-H22-probes-in-unused-journals.md). Probes of clocks stay in journal partitions that no term uses
+- [I10](bugs/bug-I10-lost-output-tail-on-kafka-3-9.md). On Kafka 3.9 an output's lost tail could go unreported
+- [X20](bugs/bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md). Notes that did not fit blocked an upgraded job after a crash or a merge
+- [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
+- [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
+- [K67](bugs/bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
+- [K68](bugs/bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
+- [TF4](bugs/bug-TF4-three-growths-and-few-keys.md). After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys
+- [TF5](bugs/bug-TF5-missing-primitive-beside-a-setter.md). A missing primitive can be read as 0 if its class has a setter or a creator

@@ -13,7 +13,7 @@ scrape_configs:
     static_configs:
       - targets: ["ctl:8000", "host1:8001", "host2:8001"]
     # The three settings below let Prometheus scrape over TLS. Off by default, since nodes have no TLS unless they are
-    # given --secrets. Turn them on when they are. No gain was measured. See journal/tls.md.
+    # given --secrets. Turn them on when they are. No gain was measured. See journal/decisions/tls.md.
     # For nodes that run with --secrets:
     # scheme: https
     # authorization: { credentials_file: /etc/tidewater/read.token }

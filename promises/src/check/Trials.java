@@ -433,7 +433,7 @@ final class Trials {
             // A build that cannot stop takes a plain savepoint, to show that the judge sees its repeats.
             // NO_STOP lets this trial run on a build that cannot stop at a savepoint. Off by default, since the next
             // job then repeats results. Turn it on only for such a build. No gain was measured. See
-            // journal/promise-checks.md.
+            // journal/runs/promise-checks.md.
             clients.order("savepoints", System.getenv("NO_STOP") == null ? "{\"stop\":true}" : "{}");
             id = awaitSavepoint();
             if (fault != null) {

@@ -61,7 +61,7 @@ public record EventTime<V>(
 
     // Lets windows close while a partition is quiet. Off by default, since the clock, and not the log alone, then
     // decides what is late. Turn it on when partitions fall silent and senders hold nothing back for that long. No
-    // gain was measured. See journal/watermarks.md and journal/bug-A15-outage-counts-as-idleness.md.
+    // gain was measured. See journal/decisions/watermarks.md and journal/bugs/bug-A15-outage-counts-as-idleness.md.
     /**
      * When a partition has been read to its end and has had no record for this long, its watermark follows the brokers' time
      * of day, less the lateness and a second for clocks that differ. Without this, a quiet partition holds back its own
@@ -73,7 +73,7 @@ public record EventTime<V>(
 
     // Keeps late events from the function, and keeps them for a correction. Off by default, since it needs a topic,
     // and a plain function may want late events. Turn it on when the function relies on the watermark. No gain was
-    // measured. See journal/windows-and-joins.md.
+    // measured. See journal/decisions/windows-and-joins.md.
     /** Sends late events to a topic unchanged, with the headers of a dead letter, and not to the function. */
     public EventTime<V> lateTo(String topic) {
         return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, topic, allowsFutureTimes);
@@ -81,7 +81,7 @@ public record EventTime<V>(
 
     // Keeps events from a wrong clock out of the results. Off by default, since it would send every event of a job
     // that goes by deadlines to the dead letters. Turn it on when such a time can only be a mistake. No gain was
-    // measured. See journal/bug-K10-event-from-the-future.md.
+    // measured. See journal/bugs/bug-K10-event-from-the-future.md.
     /**
      * Makes a bad record of an event that is stamped further than this ahead of its Kafka record, if that has a timestamp. It then moves no watermark.
      * Without this, the limit is {@link #USUALLY_AHEAD_AT_MOST}, and an event beyond it is still processed.
@@ -92,7 +92,7 @@ public record EventTime<V>(
 
     // Lets timers follow times that lie ahead. Off by default, since it turns off all three guards against a wrong
     // clock. Turn it on only when the times are meant to be in the future. No gain was measured. See
-    // journal/bug-K10-event-from-the-future.md.
+    // journal/bugs/bug-K10-event-from-the-future.md.
     /**
      * Lets any time move the watermark, for a job that goes by times which lie ahead: deadlines, or a simulation's clock. One
      * event from a clock that is years ahead then makes the rest of its partition late.

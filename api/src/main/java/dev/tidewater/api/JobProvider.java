@@ -15,7 +15,8 @@ public interface JobProvider {
     // Has spares compile the engine's paths that this job takes. Off by default, since it repeats any effect that the
     // job has outside its context. Turn it on when the job has none. On a crowded machine a grow added 45 to 203 ms
     // to p99 with it, and 188 and 391 ms without. That was before the job's own classes were left cold, and the gain
-    // has not been measured since. See journal/bug-K41-spares-repeat-effects.md and journal/warm-up-on-real-input.md.
+    // has not been measured since. See journal/bugs/bug-K41-spares-repeat-effects.md and
+    // journal/decisions/warm-up-on-real-input.md.
     /**
      * Whether spare workers may run the job again and again on old input records, with empty state, so that a rescale is felt
      * less. Say yes only if neither building the job nor its functions act on the world except through their context.

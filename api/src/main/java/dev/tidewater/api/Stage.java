@@ -191,7 +191,7 @@ public final class Stage<K, V> {
 
         // Lets a function see deletions. Off by default, since most functions do not expect null. Turn it on for an
         // input in which a record with no value deletes its key. No gain was measured. See
-        // journal/bug-A3-table-loses-a-row.md.
+        // journal/bugs/bug-A3-table-loses-a-row.md.
         /** Gives the function null for a record with no value, which is otherwise a bad record. */
         public Builder<K, V> takingTombstones() {
             parts.takesTombstones = true;
@@ -200,7 +200,7 @@ public final class Stage<K, V> {
 
         // Keeps a stage going behind the cleaner. Off by default, since a stage that counts would lose events in
         // silence. Turn it on when only each key's latest record matters. No gain was measured. See
-        // journal/bug-K14-compacted-input.md.
+        // journal/bugs/bug-K14-compacted-input.md.
         /**
          * Says that each key's latest record is enough. Without this, a stage is blocked where compaction has removed a record
          * that it had yet to read, unless that record is from before the job was created.
@@ -212,7 +212,7 @@ public final class Stage<K, V> {
 
         // Keeps a new job from using a row whose later version is gone. Off by default, since the job could then not
         // start on a topic that has been compacted, and joinAsOf asks for it by itself. Turn it on for a stage of your
-        // own that needs every version. No gain was measured. See journal/bug-TE1-as-table-in-a-backlog.md.
+        // own that needs every version. No gain was measured. See journal/bugs/bug-TE1-as-table-in-a-backlog.md.
         /** Blocks even where compaction has removed a record from before the job was created, unless it is {@link #acceptingCompaction}. */
         public Builder<K, V> needingWholeBacklog() {
             parts.needsWholeBacklog = true;
@@ -221,7 +221,7 @@ public final class Stage<K, V> {
 
         // Makes windows and event-time timers possible. Off by default, since only the job knows where its times are
         // and how late they come. Turn it on when results depend on when events happened. No gain was measured. See
-        // journal/watermarks.md.
+        // journal/decisions/watermarks.md.
         /** Gives the input a watermark, which event-time timers need, in this stage and in those that it sends to. */
         public Builder<K, V> eventTime(EventTime<V> eventTime) {
             parts.eventTime = eventTime;
@@ -247,7 +247,7 @@ public final class Stage<K, V> {
 
         // Keeps a bad record from blocking its range. Off by default, since it needs a topic, and somebody who reads
         // it. Turn it on for any input that others write. No gain was measured. See
-        // journal/bug-A2-rejected-record-moves-watermark.md.
+        // journal/bugs/bug-A2-rejected-record-moves-watermark.md.
         /** Sends bad records to a topic unchanged, with the headers {@code reason}, {@code partition} and {@code offset}. */
         public Builder<K, V> deadLetters(String topic) {
             parts.deadLetterTopic = topic;
@@ -256,7 +256,7 @@ public final class Stage<K, V> {
 
         // DEAD_LETTER keeps a range going when the function throws. Off by default, since a bug in the job would then
         // set sound events aside, where HOLD keeps them for the mended code. Turn it on when going on matters more
-        // than counting every event. No gain was measured. See journal/bug-A2-rejected-record-moves-watermark.md.
+        // than counting every event. No gain was measured. See journal/bugs/bug-A2-rejected-record-moves-watermark.md.
         public Builder<K, V> onFailure(OnFailure onFailure) {
             parts.onFailure = onFailure;
             return this;
@@ -269,7 +269,7 @@ public final class Stage<K, V> {
 
         // Keeps a stage with effects of its own from repeating them on old records. Off by default, since no job from
         // a jar is warmed up unless its provider allows it. Turn it on for such a stage in a job whose provider does.
-        // No gain was measured. See journal/bug-K41-spares-repeat-effects.md.
+        // No gain was measured. See journal/bugs/bug-K41-spares-repeat-effects.md.
         /**
          * Keeps spare workers from running the job, all its stages, on samples of its input, even if its provider
          * {@linkplain JobProvider#allowsWarmUp allows that}.
@@ -297,7 +297,7 @@ public final class Stage<K, V> {
 
         // Keeps a backlog from being joined with a table that is still empty. Off by default, since it delays the
         // first results, and join asks for it by itself. Turn it on for a stage of your own that looks up what
-        // another has loaded. No gain was measured. See journal/bug-K39-join-before-its-table.md.
+        // another has loaded. No gain was measured. See journal/bugs/bug-K39-join-before-its-table.md.
         /**
          * In a new job, keeps this stage's first records waiting until another stage, and all that send to that one, have processed
          * what their topics hold by then. This is how a join waits for its table. Only a stage that reads a Kafka topic can wait.
@@ -311,7 +311,7 @@ public final class Stage<K, V> {
 
         // A time to live, here and in the next two methods, bounds the state of keys that fall silent. Off by
         // default, since it deletes state, and costs a timer for each key and state. Turn it on when old entries are
-        // of no use. No gain was measured. See journal/windows-and-joins.md.
+        // of no use. No gain was measured. See journal/decisions/windows-and-joins.md.
         /**
          * Declares a value with a time to live, which each write renews. An upgrade may change the lifetime, but not add
          * or remove it: such a state is stored differently, under its name and {@code .ttl}.

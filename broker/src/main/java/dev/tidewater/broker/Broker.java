@@ -70,7 +70,7 @@ public final class Broker implements Callable<Integer> {
 
     // Lets the brokers start without one that they would wait for. Off by default, since that one may have the only
     // copy of acknowledged records. Turn it on for one start, when a broker is gone for good. No gain was measured.
-    // See journal/bug-B1-emptied-last-leader.md and journal/bug-D4-give-up-left-in-a-script.md.
+    // See journal/bugs/bug-B1-emptied-last-leader.md and journal/bugs/bug-D4-give-up-left-in-a-script.md.
     @Option(
             names = "--give-up",
             split = ",",
@@ -81,7 +81,7 @@ public final class Broker implements Callable<Integer> {
 
     // Keeps a stranger from copying logs while a broker is down. Off by default, since it needs a file that every
     // broker has. Turn it on whenever several brokers use TLS, SASL or an authorizer; they refuse to start without
-    // it. No gain was measured. See journal/bug-Z1-stranger-copies-a-log.md.
+    // it. No gain was measured. See journal/bugs/bug-Z1-stranger-copies-a-log.md.
     @Option(
             names = "--peer-secret",
             paramLabel = "FILE",
@@ -91,7 +91,7 @@ public final class Broker implements Callable<Integer> {
 
     // Lets a Kafka 3.9 voter start with no data. Off by default, since such a broker can be elected and make the
     // others erase their records. Turn it on for a new cluster's first start, or while the others serve every
-    // partition. No gain was measured. See journal/bug-K51-kafka-3-9-and-lost-disks.md.
+    // partition. No gain was measured. See journal/bugs/bug-K51-kafka-3-9-and-lost-disks.md.
     @Option(
             names = "--trust-empty-disk",
             description = "On Kafka 3.9, starts on an empty disk although there are several voters. Only for a new"

@@ -82,7 +82,7 @@ public final class AvroCodec<T> implements Codec<T> {
 
     // Keeps stored keys with a map in them reachable. Off by default, since equal keys can then have different bytes.
     // Turn it on when an upgrade is refused with its name, or the keys of an output must keep their bytes. No gain
-    // was measured. See journal/bug-V9-answers-and-encodings.md.
+    // was measured. See journal/bugs/bug-V9-answers-and-encodings.md.
     /**
      * Writes each map in its own order, as earlier releases did, so equal values may give different bytes. It is only for keys
      * with a map in them that such a release has stored.
@@ -97,7 +97,7 @@ public final class AvroCodec<T> implements Codec<T> {
     // it
     // on when an upgrade is refused with its name and that change is meant, or was made under an earlier release. No
     // gain
-    // was measured. See journal/bug-TK10-avro-resolutions.md.
+    // was measured. See journal/bugs/bug-TK10-avro-resolutions.md.
     /** Lets an upgrade read stored values with a loss: a {@code long} as a {@code float}, or a removed symbol as its enum's default. */
     public AvroCodec<T> withLossyUpgrades() {
         AvroCodec<T> codec = new AvroCodec<>(model, schema, header, sortsMaps, true);

@@ -67,7 +67,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
     // Keeps stored keys with a set in them reachable. Off by default, since equal keys can then have different bytes.
     // Turn it on when an upgrade is refused with its name, or the keys of an output must keep their bytes. No gain
-    // was measured. See journal/bug-A17-five-silent-mistakes.md.
+    // was measured. See journal/bugs/bug-A17-five-silent-mistakes.md.
     /** Writes sets as they iterate, as release 0.1 did, for keys that it has stored. Equal sets can then be different keys. */
     public JsonCodec<T> withUnsortedSets() {
         return new JsonCodec<>(type, mapper, false);

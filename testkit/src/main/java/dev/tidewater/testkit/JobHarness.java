@@ -50,7 +50,7 @@ public final class JobHarness {
 
     // A disruption exposes state in fields and effects outside the context. Off by default, so that a first test
     // fails only for its own logic. Turn it on by running each test with every Disruption. No gain was measured. See
-    // journal/test-kit.md.
+    // journal/decisions/test-kit.md.
     /** @param jobs must build the job anew each time, since each worker gets its own */
     public static JobHarness start(Supplier<Job> jobs) {
         return start(jobs, Disruption.NONE);

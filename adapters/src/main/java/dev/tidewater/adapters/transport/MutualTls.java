@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * TLS 1.3 in which each end proves its {@link Membership}. It runs on BoringSSL where that loads, and otherwise on the
- * JDK; journal/tls.md has the difference. Thread-safe.
+ * JDK; journal/decisions/tls.md has the difference. Thread-safe.
  */
 public final class MutualTls {
     private static final Logger LOG = LoggerFactory.getLogger(MutualTls.class);

@@ -61,7 +61,7 @@ public final class Compare implements Callable<Integer> {
 
     // Compares the engines on a broker that keeps its writes through a power cut. Off by default, since replicated
     // brokers do not flush, and the disk would hide the engines. Turn it on to compare them on a lone broker. No gain
-    // was measured. See journal/fair-peers.md.
+    // was measured. See journal/decisions/fair-peers.md.
     @Option(names = "--fsync", description = "Have the broker flush every write.")
     boolean fsync;
 

@@ -25,7 +25,7 @@ final class LargeKey extends QueryScenario {
     int entries;
 
     // Gives the baseline for a large key: the same entries as small keys. Off by default, since the scenario is about
-    // one large key. Turn it on for that comparison. No gain was measured. See journal/nexmark.md.
+    // one large key. Turn it on for that comparison. No gain was measured. See journal/runs/nexmark.md.
     @Option(names = "--spread", description = "For comparison, give each entry a key of its own.")
     boolean spread;
 

@@ -46,7 +46,7 @@ final class Options {
 
     // Loads the history sooner: live traffic began after 166 s and not 573 s, in single runs on a busy machine. Off
     // by default, since the job then starts from a savepoint with a cold cache, and not from its own input. Turn it
-    // on for a large history. See journal/bulk-import.md.
+    // on for a large history. See journal/decisions/bulk-import.md.
     @Option(
             names = "--import",
             description =
@@ -80,7 +80,7 @@ final class Options {
 
     // Keeps a backlog from the start out of the steady figures. Off by default, since it may lower the rate, so that
     // runs no longer compare. Turn it on on machines whose capacity you do not know. No gain was measured. See
-    // journal/scale.md.
+    // journal/decisions/scale.md.
     @Option(
             names = "--settle",
             defaultValue = "0s",
@@ -108,7 +108,7 @@ final class Options {
 
     // Shows a rescale without the misses that a new quarter hour brings. Off by default, since it leaves out the
     // hardest case: an early build added 3.2 to 9.6 s with one, and 0.5 to 0.8 s without. Turn it on only to tell
-    // those two costs apart. See journal/quarter-hour.md.
+    // those two costs apart. See journal/decisions/quarter-hour.md.
     @Option(names = "--avoid-quarter-hour", description = "Start at the beginning of one instead.")
     boolean avoidQuarterHour;
 
@@ -120,7 +120,7 @@ final class Options {
     int billed;
 
     // Checks every meter's history. Off by default, since that reads all the state. Turn it on after a change to
-    // state or to moves. Its cost was not measured. See journal/bulk-import.md.
+    // state or to moves. Its cost was not measured. See journal/decisions/bulk-import.md.
     @Option(names = "--bill-all", description = "Bill every meter at the end.")
     boolean billAll;
 
@@ -172,7 +172,7 @@ final class Options {
 
     // Measures the job with TLS everywhere. Off by default, since the other figures are without it: it added 2.6 ms
     // to steady p99 and 14% to the workers' processor time (docs/security.md). Turn it on to size a job that has
-    // --secrets. It gains no speed. See journal/tls.md.
+    // --secrets. It gains no speed. See journal/decisions/tls.md.
     @Option(names = "--secure", description = "Use TLS between nodes, for HTTP, and for every client of Kafka.")
     boolean secure;
 

@@ -58,7 +58,7 @@ public record Settings(
             // pacing did as well without being told the link: at 200 Mbit/s a paced grow added 109 to 290 ms to p99,
             // one fixed at 12 MiB/s 244 to 350, and one with no limit 2,099 to 5,420. Turn it on to slow a move so
             // that it can be watched, or to keep to a share of a link. No gain over pacing was measured. See
-            // journal/pacing.md.
+            // journal/decisions/pacing.md.
             0,
             Duration.ofSeconds(150),
             Duration.ofMillis(1500),

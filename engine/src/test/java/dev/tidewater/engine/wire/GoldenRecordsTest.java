@@ -37,7 +37,7 @@ class GoldenRecordsTest {
 
     // Adds new fields and cases to the golden files. Off by default, since a test that rewrote them would pass any
     // change of format. Turn it on through ./tidewater record-formats, after adding one. No gain was measured. See
-    // journal/numbered-fields.md.
+    // journal/decisions/numbered-fields.md.
     /** Where to write the golden files, if they are to be added to. */
     private static final String RECORD_TO = System.getProperty("tidewater.record-formats", "");
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises a valid reading of exactly the form <code>{"ts":1,"wh":2,"volts":3}</code>. It rejects nothing: whatever
- * else comes is for {@link EventParser} to judge. See {@code journal/metering-json.md} for what this saves.
+ * else comes is for {@link EventParser} to judge. See {@code journal/decisions/metering-json.md} for what this saves.
  */
 final class PlainReading {
     private static final long NO_MATCH = -1;

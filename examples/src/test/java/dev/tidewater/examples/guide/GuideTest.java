@@ -22,13 +22,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The code in docs/writing-jobs.md is in this package, and does what the page says. */
+/** The code in the pages on writing jobs is in this package, and does what they say. */
 class GuideTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
 
-    @Test
-    void everySnippetInThePageIsCompiledHere() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"writing-jobs.md", "joins.md", "services.md"})
+    void everySnippetInThePageIsCompiledHere(String page) throws IOException {
         StringBuilder sources = new StringBuilder();
         try (Stream<Path> files = Files.list(Path.of("src/test/java/dev/tidewater/examples/guide"))) {
             for (Path file : files.toList()) {
@@ -36,7 +38,7 @@ class GuideTest {
             }
         }
         List<String> snippets = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL)
-                .matcher(Files.readString(Path.of("../docs/writing-jobs.md")))
+                .matcher(Files.readString(Path.of("../docs", page)))
                 .results()
                 .map(match -> withoutIndents(match.group(1)))
                 .toList();

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 /** What the commands for remedies share: without {@code --yes} they say what they would give up, and change nothing. */
 final class Confirmation {
     // Carries a remedy out. Off by default, so that the operator first reads what it gives up. Turn it on after
-    // reading that. No gain was measured. See journal/remedies.md.
+    // reading that. No gain was measured. See journal/decisions/remedies.md.
     @Option(names = "--yes", description = "Carries it out. Without this, it only says what would be given up.")
     private boolean yes;
 

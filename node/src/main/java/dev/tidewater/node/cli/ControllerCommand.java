@@ -24,7 +24,7 @@ final class ControllerCommand implements Runnable {
 
     // Saves creating the topics by hand. Off by default, since a misspelt input would become a new, empty topic. Turn
     // it on where the job's Kafka user may create topics and nobody else does. No gain was measured. See
-    // journal/bug-K22-five-defects-for-a-new-user.md.
+    // journal/bugs/bug-K22-five-defects-for-a-new-user.md.
     @Option(
             names = "--partitions",
             paramLabel = "N",

@@ -48,7 +48,7 @@ final class GetCommand implements Runnable {
 
     // Answers at once, without confirming that the owner still owns the key. Off by default, since a fenced owner
     // then shows the past. Turn it on where an older answer does no harm. The time that it saves was not measured.
-    // See journal/reads.md.
+    // See journal/decisions/reads.md.
     @Option(names = "--stale", description = "Accepts a faster answer that may be older than one already seen.")
     private boolean stale;
 

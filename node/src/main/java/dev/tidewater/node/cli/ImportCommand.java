@@ -77,7 +77,7 @@ final class ImportCommand implements Runnable {
 
     // Imports state that the stage does not declare. Off by default, since such a name is usually misspelt, and the
     // job would never read it. Turn it on for a state that the job uses but leaves out of keeping(...). No gain was
-    // measured. See journal/bug-C15-misspelt-state.md.
+    // measured. See journal/bugs/bug-C15-misspelt-state.md.
     @Option(
             names = "--undeclared-state",
             paramLabel = "NAME",
@@ -139,7 +139,7 @@ final class ImportCommand implements Runnable {
 
     // Spreads an import over several machines. Off by default, since each shard reads all the input and finish-import
     // must follow. Turn it on when one machine is too slow: four threads of a busy one took 108 s for 4.7 GB. The
-    // gain of shards was not measured. See journal/bulk-import.md.
+    // gain of shards was not measured. See journal/decisions/bulk-import.md.
     @Option(
             names = "--shard",
             paramLabel = "I/N",

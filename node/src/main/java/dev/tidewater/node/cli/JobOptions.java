@@ -38,7 +38,7 @@ final class JobOptions {
 
     // Takes saved state to a new input topic. Off by default, since on the saved topic it would count records twice.
     // Turn it on when the input is another topic, such as one that copy-unread filled. No gain was measured. See
-    // journal/changing-inputs.md.
+    // journal/decisions/changing-inputs.md.
     @Option(
             names = "--fresh-input",
             description = "With --from-savepoint: the input is another topic, to be read from its start.")
@@ -46,7 +46,7 @@ final class JobOptions {
 
     // Lets a savepoint with no topic ids go on at its offsets. Off by default, since on another topic of that name it
     // would skip the first records. Turn it on when you know that the topic was not created again. No gain was
-    // measured. See journal/bug-K31-savepoint-with-no-topic-id.md.
+    // measured. See journal/bugs/bug-K31-savepoint-with-no-topic-id.md.
     @Option(
             names = "--same-input",
             description = "With --from-savepoint: the input is the topic that it read, though it has no id to show it.")
@@ -54,7 +54,7 @@ final class JobOptions {
 
     // Lets a job start although retention has passed its savepoint. Off by default, since the missing records are
     // never counted. Turn it on when they cannot be had again and you accept the loss. No gain was measured. See
-    // journal/changing-inputs.md.
+    // journal/decisions/changing-inputs.md.
     @Option(
             names = "--skip-lost-input",
             description = "With --from-savepoint: goes on without the unread records that the input no longer has.")
@@ -62,7 +62,7 @@ final class JobOptions {
 
     // Lets a job start from a savepoint that its old job ran past. Off by default, since readers then get results
     // twice. Turn it on when they can bear that; otherwise take the savepoint with --stop. No gain was measured. See
-    // journal/bug-C5-stop-at-a-savepoint.md.
+    // journal/bugs/bug-C5-stop-at-a-savepoint.md.
     @Option(
             names = "--allow-repeats",
             description = "With --from-savepoint: accepts that results which were published after it appear again.")
@@ -70,7 +70,7 @@ final class JobOptions {
 
     // Saves the time that one controller needs to read the whole savepoint. Off by default, since damage then shows
     // only once the job runs. Turn it on for a very large savepoint that you know to be sound. That time was not
-    // measured. See journal/bug-Q5-job-started-from-a-damaged-savepoint.md.
+    // measured. See journal/bugs/bug-Q5-job-started-from-a-damaged-savepoint.md.
     @Option(
             names = "--skip-savepoint-check",
             description =
@@ -79,25 +79,27 @@ final class JobOptions {
 
     // Admits code that drops a state or a field. Off by default, since its values are lost for good, and a rename
     // looks the same. Turn it on when you mean to drop them. No gain was measured. See
-    // journal/bug-K9-renamed-field.md and journal/bug-A16-abandoned-state-comes-back.md.
+    // journal/bugs/bug-K9-renamed-field.md and journal/bugs/bug-A16-abandoned-state-comes-back.md.
     @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)
     private List<String> abandoned = List.of();
 
     // Admits code that fails its trial on stored cells. Off by default, since the trial is what finds a codec that
     // misreads them. Turn it on when the refusal names it and you know that the encoding is unchanged. No gain was
-    // measured. See journal/bug-U1-sound-keys-refused.md and journal/bug-X4-trial-refuses-a-codec-that-encrypts.md.
+    // measured. See journal/bugs/bug-U1-sound-keys-refused.md and
+    // journal/bugs/bug-X4-trial-refuses-a-codec-that-encrypts.md.
     @Option(names = "--skip-trial", paramLabel = "NAME", description = SKIP_TRIAL)
     private List<String> untried = List.of();
 
     // Admits code whose layout cannot be compared with what is stored. Off by default, since a changed layout would
     // be misread in silence. Turn it on when the refusal names it and the stored bytes mean what they did. No gain
-    // was measured. See journal/bug-U4-code-that-described-no-fields.md and journal/bug-K37-unchecked-state.md.
+    // was measured. See journal/bugs/bug-U4-code-that-described-no-fields.md and
+    // journal/bugs/bug-K37-unchecked-state.md.
     @Option(names = "--same-fields", paramLabel = "NAME", description = SAME_FIELDS)
     private List<String> sameFields = List.of();
 
     // Lets a new job start empty beside the files of one of its name. Off by default, since after the loss of a Kafka
     // that would drop all state in silence. Turn it on when that state is not wanted, or is a neighbour's. No gain
-    // was measured. See journal/bug-K13-empty-start-on-a-new-kafka.md.
+    // was measured. See journal/bugs/bug-K13-empty-start-on-a-new-kafka.md.
     @Option(
             names = "--abandon-job",
             paramLabel = "INSTANCE",
@@ -107,7 +109,7 @@ final class JobOptions {
 
     // Keeps the state since the last savepoint when the control log is lost. Off by default, since an empty control
     // log may also mean the wrong Kafka. Turn it on for one start, when the control log is really gone. No gain was
-    // measured. See journal/bug-K6-purged-control-log.md.
+    // measured. See journal/bugs/bug-K6-purged-control-log.md.
     @Option(
             names = "--recover-job",
             paramLabel = "INSTANCE",

@@ -16,7 +16,7 @@ final class ReplaceJournalCommand implements Callable<Integer> {
     // Keeps the state when a worker was lost together with the journal. Off by default, since the results since its
     // last snapshots come again, and a later stage counts them twice. Turn it on when that worker cannot come back
     // and a savepoint would cost more. No gain was measured. See
-    // journal/bug-K33-lost-journal-and-a-stopped-worker.md.
+    // journal/bugs/bug-K33-lost-journal-and-a-stopped-worker.md.
     @Option(
             names = "--go-back",
             description =

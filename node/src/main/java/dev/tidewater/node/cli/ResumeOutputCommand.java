@@ -28,19 +28,19 @@ final class ResumeOutputCommand implements Callable<Integer> {
 
     // Unblocks an output and loses nothing. Off by default, since it may repeat records: in one trial it warned of
     // 245 and doubled 166. Turn it on when a duplicate does less harm than a loss. It has no gain to measure. See
-    // journal/outputs-without-evidence.md.
+    // journal/decisions/outputs-without-evidence.md.
     @Option(names = "--resend", description = "Publishes the records in doubt, which may duplicate them.")
     private boolean resend;
 
     // Unblocks an output and repeats nothing. Off by default, since it may lose records: in one trial it warned of
     // 168 and lost none. Turn it on when a loss does less harm than a duplicate. It has no gain to measure. See
-    // journal/outputs-without-evidence.md.
+    // journal/decisions/outputs-without-evidence.md.
     @Option(names = "--skip", description = "Goes on after the records in doubt, which may lose them.")
     private boolean skip;
 
     // Unblocks an output that has gained partitions. Off by default, since keys then change partitions, and a
     // consumer that is behind could read a key's results out of order. Turn it on once the consumers have caught up.
-    // No gain was measured. See journal/bug-K21-grown-output.md.
+    // No gain was measured. See journal/bugs/bug-K21-grown-output.md.
     @Option(
             names = "--adopt-partitions",
             description = "Spreads keys over all the partitions of an output that has gained some.")

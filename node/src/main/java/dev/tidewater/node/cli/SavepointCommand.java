@@ -67,7 +67,7 @@ final class SavepointCommand {
             @Option(names = "--label", paramLabel = "TEXT", description = "To remember it by.") Optional<String> label,
             // Lets the next job repeat no result. Off by default, since the job then processes nothing more, for
             // good. Turn it on when another job is to take over from this savepoint. No gain was measured. See
-            // journal/bug-C5-stop-at-a-savepoint.md.
+            // journal/bugs/bug-C5-stop-at-a-savepoint.md.
             @Option(
                             names = "--stop",
                             description =
@@ -158,7 +158,7 @@ final class SavepointCommand {
             @ArgGroup(multiplicity = "1") Where where,
             // Frees the space of a savepoint that is claimed or incomplete. Off by default, since a job that still
             // reads it loses its state. Turn it on when those jobs are gone for good. No gain was measured. See
-            // journal/bug-Q7-untrue-answers-about-deleted-savepoints.md.
+            // journal/bugs/bug-Q7-untrue-answers-about-deleted-savepoints.md.
             @Option(
                             names = "--force",
                             description = "Even if it is incomplete or in use, because those jobs are gone for good.")
@@ -212,14 +212,14 @@ final class SavepointCommand {
                     Optional<String> stage,
             // Copies what is left when retention or compaction has taken unread records. Off by default, since those
             // are never counted. Turn it on when you accept that loss. No gain was measured. See
-            // journal/changing-inputs.md and journal/bug-Q1-copy-of-a-compacted-input.md.
+            // journal/decisions/changing-inputs.md and journal/bugs/bug-Q1-copy-of-a-compacted-input.md.
             @Option(
                             names = "--skip-lost-input",
                             description = "Goes on without the unread records that the input no longer has.")
                     boolean skipLostInput,
             // Lets a copy go on when a key's timestamps contradict its partitions. Off by default, since only the
             // operator knows which order is right. Turn it on when the copy is refused for that. No gain was
-            // measured. See journal/bug-C3-copy-unread.md.
+            // measured. See journal/bugs/bug-C3-copy-unread.md.
             @Option(
                             names = "--key-order",
                             paramLabel = "partitions|timestamps",

@@ -22,7 +22,7 @@ final class ScalingOptions {
 
     // Has the workers ready before a daily peak. In a model, scaling by load alone left the job over ten seconds
     // behind for 105 s after a sudden one. Off by default, since only the operator knows the day's shape. Turn it on
-    // when peaks come at known times. A schedule's own gain was not measured. See journal/autoscaling.md.
+    // when peaks come at known times. A schedule's own gain was not measured. See journal/decisions/autoscaling.md.
     @Option(
             names = "--schedule",
             split = ",",
@@ -45,7 +45,7 @@ final class ScalingOptions {
     // Sizes the job by its load. In a model of 200 workers with an evening of +60%, it made 6 rescales in a day and
     // used 224 workers on average. Off by default, since it needs bounds, a rate for each worker and something that
     // starts machines. Turn it on when the load changes at times that you cannot foresee. Its gain on a real cluster
-    // was not measured. See journal/autoscaling.md.
+    // was not measured. See journal/decisions/autoscaling.md.
     @Option(
             names = "--autoscale",
             paramLabel = "MIN..MAX",
@@ -69,7 +69,7 @@ final class ScalingOptions {
     // Keeps the controller from moving ranges by itself. Off by default, since spreading helps: under Zipf 1.1
     // traffic one plan took the busiest of four workers from about 1.25 times the mean to 1.05. Turn it on when
     // ranges must move only on your order, as in a measurement. Its own gain was not measured. See
-    // journal/autoscaling.md.
+    // journal/decisions/autoscaling.md.
     @Option(names = "--leave-hot-ranges", description = "Does not split and spread ranges whose worker stays hot.")
     private boolean leaveHotRanges;
 

@@ -19,7 +19,7 @@ final class SkipRecordCommand implements Callable<Integer> {
     private SiteOptions site;
 
     // Keeps a copy of the skipped record. Off by default, since not every stage has a dead-letter topic. Turn it on
-    // when yours has one, and the record may be wanted later. No gain was measured. See journal/remedies.md.
+    // when yours has one, and the record may be wanted later. No gain was measured. See journal/decisions/remedies.md.
     @Option(
             names = "--dead-letter",
             description = "Sends it to the stage's dead-letter topic. Otherwise it is dropped.")
@@ -27,14 +27,14 @@ final class SkipRecordCommand implements Callable<Integer> {
 
     // Skips a record that no worker names. Off by default, since a wrong offset would drop a sound record. Turn it on
     // when status cannot name the record and you have found it yourself. No gain was measured. See
-    // journal/remedies.md.
+    // journal/decisions/remedies.md.
     @Option(names = "--force", description = "Even if no worker reports it, as when it kills each one that runs it.")
     private boolean force;
 
     // Passes all of a stage's late records with one order. Off by default, since a late record that is no repeat is
     // lost.
     // Turn it on when a remedy has made an earlier stage repeat its results. No gain was measured. See
-    // journal/bug-TO2-repeats-behind-the-watermark.md.
+    // journal/bugs/bug-TO2-repeats-behind-the-watermark.md.
     @Option(
             names = "--all-late",
             description = "Also drops every late record that this stage refuses, of those in its topic by now.")

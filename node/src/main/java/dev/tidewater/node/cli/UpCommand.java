@@ -50,7 +50,7 @@ final class UpCommand implements Runnable {
     // Keeps warm workers for a rescale or a failure. Off by default, since each takes a heap and does no work. Turn
     // it on before you rescale, or to see a failover as it is in production. Only the warm-up was measured: on a
     // crowded machine a grow added 739 ms to p99 with none, and 45 to 203 ms with it. See
-    // journal/warm-up-on-real-input.md.
+    // journal/decisions/warm-up-on-real-input.md.
     @Option(names = "--spares", paramLabel = "N", description = "Idle workers, for a rescale or a failure. Default: 0.")
     private @Nullable Integer spares;
 
@@ -65,14 +65,14 @@ final class UpCommand implements Runnable {
 
     // Saves creating the input by hand. Off by default, since a misspelt name would become a new, empty topic. Turn
     // it on for a trial on a Kafka that lacks the topic. No gain was measured. See
-    // journal/bug-K22-five-defects-for-a-new-user.md.
+    // journal/bugs/bug-K22-five-defects-for-a-new-user.md.
     @Option(names = "--create-input", description = "With --bootstrap: creates the job's input if it is missing.")
     private boolean createInput;
 
     // Takes the flush of every write, which is most of an event's latency with many partitions, out of the local
     // Kafka. Off by default, since a lone broker has no second copy: with it, power cuts lost acknowledged records.
     // Turn it on for demos, tests and data that you can lose. No figure for its gain is recorded. See
-    // journal/faults-on-separate-machines.md.
+    // journal/runs/faults-on-separate-machines.md.
     @Option(
             names = "--unflushed",
             description =
@@ -101,7 +101,7 @@ final class UpCommand implements Runnable {
     private @Nullable List<String> controllerOptions;
 
     // Off by default. The same option in SecurityOptions says what it gains, why it is off and when to turn it on.
-    // See journal/tls.md.
+    // See journal/decisions/tls.md.
     @Option(names = "--secrets", paramLabel = "DIR", description = SecurityOptions.SECRETS)
     private @Nullable Path secrets;
 

@@ -26,23 +26,23 @@ final class UpgradeCommand implements Runnable {
     private CodeOptions code;
 
     // Off by default. The same option in JobOptions says what it gains, why it is off and when to turn it on. See
-    // journal/bug-K9-renamed-field.md.
+    // journal/bugs/bug-K9-renamed-field.md.
     @Option(names = "--abandon-state", paramLabel = "NAME", description = JobOptions.ABANDON_STATE)
     private List<String> abandoned = List.of();
 
     // Off by default. The same option in JobOptions says what it gains, why it is off and when to turn it on. See
-    // journal/bug-U1-sound-keys-refused.md.
+    // journal/bugs/bug-U1-sound-keys-refused.md.
     @Option(names = "--skip-trial", paramLabel = "NAME", description = JobOptions.SKIP_TRIAL)
     private List<String> untried = List.of();
 
     // Off by default. The same option in JobOptions says what it gains, why it is off and when to turn it on. See
-    // journal/bug-U4-code-that-described-no-fields.md.
+    // journal/bugs/bug-U4-code-that-described-no-fields.md.
     @Option(names = "--same-fields", paramLabel = "NAME", description = JobOptions.SAME_FIELDS)
     private List<String> sameFields = List.of();
 
     // Saves the time and the space of a savepoint. Off by default, since that is the only way back from a new format.
     // Turn it on when you have just taken one yourself. The saving was not measured. See
-    // journal/bug-K36-one-way-upgrades.md.
+    // journal/bugs/bug-K36-one-way-upgrades.md.
     @Option(names = "--no-savepoint", description = "Takes none before an upgrade that the old code could not follow.")
     private boolean noSavepoint;
 

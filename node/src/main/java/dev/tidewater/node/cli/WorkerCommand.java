@@ -47,7 +47,7 @@ final class WorkerCommand implements Callable<Integer> {
     // Lets new code be checked before its topics exist, so that a refused upgrade leaves none behind. Off by default,
     // since a missing topic is otherwise a mistake that should be reported at once. Turn it on for the first worker
     // of an upgrade that adds an output, as the upgrade command does. No gain was measured. See
-    // journal/bug-K22-five-defects-for-a-new-user.md.
+    // journal/bugs/bug-K22-five-defects-for-a-new-user.md.
     @Option(
             names = "--await-outputs",
             description = "Asks to join although some of the job's topics are missing, and waits for its outputs.")

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records as JSON objects with snake_case names. Jackson's data binding would do this too, but loading it triples the
- * time that a command takes (journal/node-start-up.md).
+ * time that a command takes (journal/decisions/node-start-up.md).
  */
 public final class Json {
     private static final Pattern CAPITAL = Pattern.compile("(?=[A-Z])");

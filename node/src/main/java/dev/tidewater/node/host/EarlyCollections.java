@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Left alone, G1 marks when the old generation crosses a threshold. Most of what takes it there comes in bursts, such as a
  * move's working set, so marking would take a core in just the seconds that can least spare one. Collecting early keeps room for
- * a whole burst below that threshold. See journal/collector.md.
+ * a whole burst below that threshold. See journal/decisions/collector.md.
  */
 final class EarlyCollections {
     private static final Duration INTERVAL = Duration.ofSeconds(1);

@@ -37,7 +37,7 @@ final class Logs {
         root.addAppender(appender(context));
         // TIDEWATER_LOG=debug logs the engine's details. Off by default, since that is much more to write and to
         // read. Turn it on to trace a slow move or a stall. Neither its gain nor its cost was measured. See
-        // journal/quarter-hour.md.
+        // journal/decisions/quarter-hour.md.
         context.getLogger("dev.tidewater").setLevel(Level.toLevel(System.getenv("TIDEWATER_LOG"), Level.INFO));
         context.getLogger(KAFKA).setLevel(Level.OFF);
     }

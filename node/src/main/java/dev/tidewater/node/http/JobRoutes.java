@@ -71,7 +71,7 @@ final class JobRoutes {
         }
         // stale=true answers at once, without confirming the owner. Off by default, since a fenced owner then shows
         // the past. Turn it on where an older answer does no harm. The time that it saves was not measured. See
-        // journal/reads.md.
+        // journal/decisions/reads.md.
         boolean allowStale = request.isSet("stale");
         return unlessFailed(
                 job.read(job.keyOf(key, request.isSet("typed")), allowStale, request.room()), JobRoutes::view);

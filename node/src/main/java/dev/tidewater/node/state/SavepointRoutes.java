@@ -106,7 +106,7 @@ public final class SavepointRoutes {
                         HTTP_NOT_FOUND, request.isSet("force") ? stored.giveUp(id) : StoredSavepoints.unknown(id));
             }
             // Off by default. The option --force in SavepointCommand says what force gains, why it is off and when to
-            // turn it on. See journal/bug-Q7-untrue-answers-about-deleted-savepoints.md.
+            // turn it on. See journal/bugs/bug-Q7-untrue-answers-about-deleted-savepoints.md.
             stored.delete(id, request.isSet("force"));
         }
         return Response.unlessFailed(

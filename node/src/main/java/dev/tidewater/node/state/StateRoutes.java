@@ -83,7 +83,7 @@ public final class StateRoutes {
                 request.bytesOf("until").findFirst(),
                 request.parameter("limit").map(StateRoutes::limit).orElse(DEFAULT_LIMIT)));
         // Off by default. JobRoutes says what stale=true gains, why it is off and when to turn it on. See
-        // journal/reads.md.
+        // journal/decisions/reads.md.
         boolean allowStale = request.isSet("stale");
         List<Read> reads = request.bytesOf("key")
                 .map(key -> new Read(stage.name(), KeyText.toKey(stage, key), cells, allowStale))

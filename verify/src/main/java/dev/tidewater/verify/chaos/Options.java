@@ -23,13 +23,13 @@ final class Options {
 
     // Checks drains under faults. Off by default, so that an old seed deals the faults that it always did. Turn it on
     // after a change to draining; the shop job always has it. Its gain is coverage, and was not measured. See
-    // journal/long-runs.md.
+    // journal/runs/long-runs.md.
     @Option(names = "--sigterm", description = "Adds SIGTERM to the faults, and requires clean drains between storms.")
     boolean sigterm;
 
     // Checks the loss of all disks, controllers or brokers at once. Off by default, so that an old seed deals the
     // faults that it always did. Turn it on before a release, and after a change to recovery or the broker. Its gain
-    // is coverage, and was not measured. See journal/long-runs.md.
+    // is coverage, and was not measured. See journal/runs/long-runs.md.
     @Option(
             names = "--disasters",
             description =
@@ -38,7 +38,7 @@ final class Options {
 
     // Checks tokens and renewals under faults. Off by default, since most changes do not touch them, and TLS takes
     // processor time. Turn it on before a release, and after a change to the transport or the API. Its gain is
-    // coverage, and was not measured. See journal/long-runs.md.
+    // coverage, and was not measured. See journal/runs/long-runs.md.
     @Option(
             names = "--tls",
             description =
@@ -47,7 +47,7 @@ final class Options {
 
     // Checks the blocks and their remedies. Off by default, since it makes a run much longer, and changes what a seed
     // deals. Turn it on before a release, and after a change to the use of Kafka or the store. Its gain is coverage,
-    // and was not measured. See journal/operations-in-chaos.md.
+    // and was not measured. See journal/decisions/operations-in-chaos.md.
     @Option(
             names = "--operations",
             description =
@@ -56,7 +56,7 @@ final class Options {
 
     // Checks only the operations that you name. Off by default, for the same reasons as --operations. Turn it on to
     // repeat one, or for those that come only by name. Its gain is coverage, and was not measured. See
-    // journal/operations-in-chaos.md and journal/bug-K60-deposed-broker-never-caught-its-bug.md.
+    // journal/decisions/operations-in-chaos.md and journal/bugs/bug-K60-deposed-broker-never-caught-its-bug.md.
     @Option(
             names = "--operation",
             split = ",",

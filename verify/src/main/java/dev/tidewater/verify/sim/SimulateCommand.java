@@ -55,7 +55,8 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean trace;
 
     // Counts what grows with the fleet, with no machines. Off by default, since it takes the place of the search for
-    // faults. Turn it on after a change to the controller or the planner. No gain was measured. See journal/scale.md.
+    // faults. Turn it on after a change to the controller or the planner. No gain was measured. See
+    // journal/decisions/scale.md.
     @Option(
             names = "--fleet",
             paramLabel = "PEAK",

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Runs the tests of every module, once all are built. Maven would start a module's tests only when those of the modules
- * below it had ended, and could not keep the simulator from starving a real cluster. See journal/running-the-tests.md.
+ * below it had ended, and could not keep the simulator from starving a real cluster. See journal/decisions/running-the-tests.md.
  */
 @Command(name = "tidewater test", description = "Builds strictly, and runs the tests.", sortOptions = false)
 public final class Suite implements Callable<Integer> {

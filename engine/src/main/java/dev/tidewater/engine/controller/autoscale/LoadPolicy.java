@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Sizes a job by the rate at which its input arrives, which, unlike the rate of processing, does not depend on that size. It
  * grows once a load has lasted for most of a window, and shrinks only to the peak of a long calm. A shrink that it soon has to
- * undo makes the next calm twice as long. journal/autoscaling.md has the traces behind the numbers.
+ * undo makes the next calm twice as long. journal/decisions/autoscaling.md has the traces behind the numbers.
  */
 public final class LoadPolicy {
     private static final int SAMPLES_PER_WINDOW = 12;

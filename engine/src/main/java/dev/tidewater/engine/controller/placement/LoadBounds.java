@@ -8,7 +8,7 @@ record LoadBounds(double floor, double aim, double ceiling) {
 
     /**
      * For when the narrow band has the input read too often. Its ceiling is just over 9/8, the lowest with which any number
-     * of partitions above that of the workers can be read at most 1.5 times; journal/placement.md works it out.
+     * of partitions above that of the workers can be read at most 1.5 times; journal/decisions/placement.md works it out.
      */
     static LoadBounds wide(double share) {
         return new LoadBounds(0.6 * share, share, 1.127 * share);

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * P4: a term ends at its first fence, and what it writes later is void. This reads the control log and the journals as they are
  * replicated, and passes on what counts. It applies the rules of
- * docs/protocol.md itself, and shares only the decoders with the engine.
+ * docs/protocol/moves.md itself, and shares only the decoders with the engine.
  */
 public final class FenceChecker implements SimPartition.Observer {
     private static final Logger LOG = LoggerFactory.getLogger(FenceChecker.class);

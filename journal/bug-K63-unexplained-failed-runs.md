@@ -1,47 +1,0 @@
-# K63. Failed fault runs that have no explanation
-
-**Open.** Rank check, weak check. Eight runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
-
-## How it showed
-Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
-
-- At `40240f7`, [the store's files had not levelled off](shop-failures.md) (P7) in seed 6.
-- At `c7c3d43`, [378 results were late](shop-failures.md) in seed 5.
-- [Seed 784039](warm-up-on-real-input.md) caught up too late.
-- At `6bfbb9f`, seeds 7310001 (`--operations`) and 7310003 (`--disasters --tls`) had not caught up 120 s after a storm of four minutes. Both were working through a backlog, on four cores, and caught up with every answer right once the load had stopped.
-
-At `9d58f61`, seeds 9401 and 9404 of the shop job [failed P5 and P7](promise-checks.md#runs-of-tidewater-chaos) on crowded cores. Their stores were too large at rest, which the fix of K20 may have mended. Both were [run again](promise-checks.md#runs-of-tidewater-chaos) after it, on three crowded cores, and P7 held in both. Seed 9401 still failed P5, and seed 9404 was late in the drill with a slow follower. Both [were traced](#the-two-runs-whose-records-were-kept).
-
-`WarmUpTest.inputThatComesLateReachesEveryStageAndItsTimersButNoService` timed out three times at a load average of about 200. Its sample is drilled only once, at a low priority, and that drill ended after 20 s although the test waited two minutes.
-A busy loop on the test's core for its first 45 s makes it fail. It passes under that loop now that its drill may last as long as it waits. On one core that is never free it still fails.
-
-[The long runs](long-runs.md) also have a store that was still growing by 21%, and four reads of runs that were missing.
-
-## Cause
-It is not known. A failure of P7 like the first has since been traced to [E1](bug-E1-no-collection-while-a-savepoint-waits.md), but the first's record is gone. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
-
-### The two runs whose records were kept
-They were made before runs recorded how busy their cores were.
-
-**Starvation very likely explains seed 9401.** In about 150 s after its storm the workers logged 122 stalls of their event loops, of 48 s in all, and two were fenced for silence with no fault under way.
-The storm ended with every worker fenced and a broker just restarted, and no range had an owner for the first 30 s of the wait. Then the ledger got 350 to 560 results a second, with no gap, and from 70 s on `status` named no problem.
-The last stages were still behind at the limit, and did ten times as much a second once the load had stopped. Nothing was stuck.
-
-**It does not explain seed 9404.** Its workers logged three stalls in the drill, of 0.8 s in all. One of them published almost nothing for over a minute, which is [E20](bug-E20-silence-when-commits-slow-down.md).
-After that, two outputs took only small batches, about one in five seconds. The 378 late results of seed 5 may have had the same cause.
-
-### On two cores
-The README's two commands were run from a fresh clone of `2c11d9d9`, on two cores of a machine whose other cores were full. The demo passed in under three minutes, with the build.
-Of the 77 groups of tests, 75 had ended after 82 minutes, and the run was then stopped in the two long searches of seeds. One test **failed**: the shop run of `ChaosIT` missed P5, with 3,214 results not come 120 s after its storm.
-Starvation very likely explains that. The cores were 100% busy with the run, and 42 of the 120 s had gone before a restarted controller led. The results came later, and every answer was right.
-
-## Fix
-Every run of `tidewater chaos` now records each second how busy its cores were, and how much of that was its own work. The verdict gives both for the whole run, and for the wait of each goal that was missed.
-A run that fails keeps its directory, and so does a test of `ChaosIT`. So the next such failure can be told from a starved run. The old ones cannot, since their records are gone.
-
-The trap `frozen-through-replace` missed with seeds 9203 and 9325, because it waited for the job's commits to bring one partition of the new journal to one offset. It now pads that partition itself.
-
-The shop job has yet to run for an hour on idle cores, which would judge P7.
-
-## Test
-`LoadSummaryTest` checks what the verdict says. No test shows the failures, since none of them can be repeated at will.

@@ -1,26 +1,0 @@
-# Leads that nobody has settled
-
-Testers who had written none of the code suspected these, mostly by reading it. None has been shown on a running job, so none is among [the known issues](../README.md#known-issues), and none has a test.
-Nearly every part that such testers looked at had bugs that the project's own checks had missed, and so had many of the fixes. Expect more where they did not look.
-
-**Codecs**
-- An upgrade of JSON state from `Long` to `long` is accepted although nulls are stored. Such a value would then block its range.
-- A decimal in an input's field of type `Object` is rounded to a `double`. A time with a zone comes back in UTC.
-- A `LinkedHashMap` that is the whole of a JSON state is not checked for its order.
-- The keys of outputs and of undeclared maps are not checked for getters with no fixed order.
-- An import may round a number whose type has been narrowed.
-
-**Tables and time**
-- A kill between a new table's first commit and the restatement of its time may block a sound load.
-- The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.
-- A late row does not pass a check that the job makes in another branch, and may enter its table.
-- The large keys of timers are outside any budget of memory.
-
-**Remedies and upgrades**
-- With `--all-late` and `--dead-letter`, `skip-record` drops the other late records, although its confirmation seems to say that they go to the topic.
-- A new build that replays an earlier one's control log may keep a snapshot to go back to whose runs have been collected.
-- If a journal loses its fence, the leader dies and the fenced worker commits on, an output may refuse that worker until its broker restarts.
-
-**Not tried by those testers**
-- Protobuf, generated Avro classes, SASL, several S3 endpoints and sharded imports.
-- `retry-record`, `resume-output`, `accept-loss` and `accept-store`.

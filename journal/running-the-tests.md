@@ -1,53 +1,0 @@
-# Running the tests
-
-**Problem.** `mvn verify` took 1,105 s on 32 cores, with most of them idle for most of it. Nobody had run it on two.
-
-## What a new user met
-A fresh clone, an empty Maven cache, two cores, and the README's two commands. The demo passed in 2:11, of which 29 s was the build. The tests:
-
-- printed 2,314 lines in 13 minutes, among them screens of `ERROR` from tests that pass by being refused;
-- failed in `StarterIT`, and so never reached the simulator or chaos. If `MAVEN_OPTS` is exported, Maven adds `.mvn/jvm.config` to it, and the
-  test's own Maven, on JDK 17, refused one of those options. Unknown options are now ignored;
-- ran neither Error Prone nor NullAway. The demo had compiled everything, and Maven does not compile again for other options. The launcher now
-  discards classes that it has not checked.
-
-## Options
-Only the last was built; the rest were judged from the times of each class.
-
-| option | why not |
-| --- | --- |
-| `mvn -T` | engine, adapters, node and verify depend on each other in a line, and hold nearly all the time |
-| `forkCount` | modules still wait for each other; and `PlantedBugsIT`, which takes every core, would run beside `ChaosIT` at equal priority |
-| JUnit's parallel mode | the same, and in one JVM |
-| **build once, then schedule JVMs of JUnit's console launcher** | it is code of our own, in `verify.suite` |
-
-## What it does
-A module's unit tests share a JVM, and each `*IT` has its own. There is one *lane* for every 8 cores and 12 GB, and a lane runs one JVM at a time.
-Eight is generous on purpose: a starved worker looks like a dead one. The simulator's searches run in simulated time and can wait, so they go beside
-the lanes, two at a time, each on half the cores and under `nice`. With one lane, everything runs in turn and has the whole machine. No test's limits, load or seeds changed.
-
-Clusters that start together could be given the same port: each looked whether it was free, and bound it seconds later. `FreePorts` now leaves the
-port in TIME_WAIT, which turns away other seekers for a minute but not a server. A range of ports for each lane was the other way; it would have made
-collisions within a lane likelier, and not helped a user who runs two `up`s at once.
-
-As a trial of crowding, two lanes and `SimulationTest` ran together on four cores, a quarter of what they normally get. All 437 tests passed in 11:10
-(once; `PlantedBugsIT` and most unit tests were left out).
-A second trial, with the unit tests and without the searches or the models, passed its 1,110 in 10:26.
-
-## Measured
-One run on two cores, again from a fresh clone and an empty cache. All 1,212 tests passed in 38:39, and printed 53 lines.
-
-| | on two cores |
-| --- | ---: |
-| the strict build | 1:06 |
-| unit tests | 1:45 |
-| `ChaosIT` | 6:00 |
-| `ModelsIT` | 0:56 |
-| the other tests that start processes | 13:51 |
-| `PlantedBugsIT` | 9:55 |
-| `SimulationTest` | 5:04 |
-
-On 32 cores the whole command took 5:09, once, with the libraries already downloaded; on 16, the tests took 8:15.
-
-A second fresh clone on two cores, at `dcf5515`, passed the demo and 1,266 of 1,267 tests. In the other one [the checker deadlocked](bugs-found-by-chaos.md#the-checker-deadlocked-on-two-cores).
-After that fix `ChaosIT` alone was run again on two cores, and passed in 5:37.
