@@ -3,7 +3,7 @@
 Clean seeds say little unless the simulator can fail. So `PlantedBugsIT` breaks one safeguard at a time, and requires a
 named checker to object within 2,000 seeds, on a seed that passes without the bug.
 
-The bugs are [text edits](../../verify/src/test/resources/planted-bugs.txt), not switches in the engine, so none can ship.
+The bugs are [text edits](../../verify/src/test/resources/planted-bugs/README.md), not switches in the engine, so none can ship.
 Each is compiled from a copy of one file and put first on a new JVM's class path. A class loader would do too, but a
 process can be stopped when a bug spins or eats the heap. An edit that no longer applies fails the test.
 

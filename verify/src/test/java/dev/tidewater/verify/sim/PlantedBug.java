@@ -1,10 +1,8 @@
 package dev.tidewater.verify.sim;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,9 +14,9 @@ import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One entry of {@code planted-bugs.txt}: edits to one class of the engine, and the checker that must notice them. */
+/** One entry in {@code planted-bugs/}: edits to one class of the engine, and the checker that must notice them. */
 record PlantedBug(String name, String className, String checker, SimulatedJob job, List<Edit> edits) {
-    private static final String CATALOGUE = "planted-bugs.txt";
+    private static final String CATALOGUE = "planted-bugs";
     private static final Pattern HEADING = Pattern.compile("([a-z-]+) in (\\w+), caught by (\\w+)(?: in (\\w+))?");
     private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
@@ -34,11 +32,14 @@ record PlantedBug(String name, String className, String checker, SimulatedJob jo
     }
 
     static List<PlantedBug> all() throws IOException {
-        String text;
-        try (InputStream in = PlantedBug.class.getResourceAsStream("/" + CATALOGUE)) {
-            text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        StringBuilder text = new StringBuilder();
+        try (Stream<Path> files = Files.list(Path.of("src/test/resources", CATALOGUE))) {
+            for (Path file :
+                    files.filter(it -> it.toString().endsWith(".txt")).sorted().toList()) {
+                text.append(Files.readString(file).strip()).append("\n\n");
+            }
         }
-        return Stream.of(text.split("\\R\\R"))
+        return Stream.of(text.toString().split("\\R\\R"))
                 .map(paragraph ->
                         paragraph.lines().filter(line -> !line.startsWith("#")).toList())
                 .filter(lines -> !lines.isEmpty())
@@ -57,7 +58,7 @@ record PlantedBug(String name, String className, String checker, SimulatedJob jo
             edits.add(new Edit(lines.get(i).substring(1), lines.get(i + 1).substring(1)));
         }
         if (!heading.matches() || edits.isEmpty() || lines.size() != 1 + 2 * edits.size()) {
-            throw new IllegalArgumentException(lines + " is not in the form that the top of " + CATALOGUE + " gives");
+            throw new IllegalArgumentException(lines + " is not in the form that " + CATALOGUE + "/README.md gives");
         }
         String checker = heading.group(3);
         SimulatedJob job = heading.group(4) == null ? usualJobOf(checker) : SimulatedJob.valueOf(heading.group(4));
