@@ -106,6 +106,28 @@ class LateOutputTest {
     }
 
     @Test
+    void aWorkerThatWasSuspendedRepeatsNothingInATopicThatTakesAnyStamp() {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        Ports zombiePorts = ports(zombieLoop);
+        Publisher zombie = ownPublisher(zombiePorts, AbsenceProof.now(zombiePorts), UNFENCED);
+        zombie.add(commitOf(1, "first", end()));
+        world.timeline().runFor(SECONDS);
+        Commit second = commitOf(2, "second", end());
+        zombie.wasUnfencedAt(AbsenceProof.now(zombiePorts));
+        Runnable wake = zombieLoop.suspend();
+
+        Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED)
+                .add(second);
+        world.timeline().runFor(LongAbsence.DURATION_NANOS);
+        wake.run();
+        zombie.add(second);
+        world.timeline().runFor(5 * SECONDS);
+
+        assertThat(written).containsExactly("first", "second");
+        assertThat(zombie.backlogBytes()).isZero();
+    }
+
+    @Test
     void aSkippedRecordThatACutHeldBackDoesNotComeAfterItsSuccessors() {
         SimLoop zombieLoop = new SimLoop(world, "zombie");
         Ports zombiePorts = ports(zombieLoop);

@@ -14,10 +14,14 @@ import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One entry in {@code planted-bugs/}: edits to one class of the engine, and the checker that must notice them. */
+/**
+ * One entry in {@code planted-bugs/}: edits to one class of the engine, and what must notice them.
+ *
+ * @param checker the class that must object in some seed of the job, or a scripted test as {@code SomeTest.someMethod}
+ */
 record PlantedBug(String name, String className, String checker, SimulatedJob job, List<Edit> edits) {
     private static final String CATALOGUE = "planted-bugs";
-    private static final Pattern HEADING = Pattern.compile("([a-z-]+) in (\\w+), caught by (\\w+)(?: in (\\w+))?");
+    private static final Pattern HEADING = Pattern.compile("([a-z-]+) in (\\w+), caught by ([\\w.]+)(?: in (\\w+))?");
     private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
     record Edit(String before, String after) {
@@ -75,6 +79,10 @@ record PlantedBug(String name, String className, String checker, SimulatedJob jo
             case "SavepointChecker", "Upgrader", "StateReaders", "Patience" -> SimulatedJob.SAVED_LEDGER;
             default -> SimulatedJob.LEDGER;
         };
+    }
+
+    boolean namesATest() {
+        return checker.contains(".");
     }
 
     /** Leaves the edited source and its classes in a directory, which can then go first on a class path. */

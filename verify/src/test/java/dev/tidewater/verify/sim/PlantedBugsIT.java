@@ -23,7 +23,8 @@ import org.junit.jupiter.api.TestFactory;
 
 /**
  * Proves that the simulator can fail. Each bug gets a JVM of its own, in which seeds are tried from 1 on; none is
- * pinned, since any edit to the engine changes what every seed does. {@code -Dbugs=REGEX} picks some by name.
+ * pinned, since any edit to the engine changes what every seed does. A bug that needs too rare a run names a scripted test instead.
+ * {@code -Dbugs=REGEX} picks some by name.
  */
 class PlantedBugsIT {
     /** As many as {@code SimulationTest} runs, so a real bug of the same kind would fail the build. */
@@ -56,13 +57,25 @@ class PlantedBugsIT {
         Trace.silence();
         List<DynamicTest> tests = PlantedBug.all().stream()
                 .filter(bug -> bug.name().matches(System.getProperty("bugs", ".*")))
-                .map(bug -> {
-                    Future<List<String>> failures = hunts.submit(() -> hunt(bug));
-                    return dynamicTest(bug.name(), () -> requireCaught(bug, failures.get()));
-                })
+                .map(bug -> bug.namesATest() ? startTest(bug) : startHunt(bug))
                 .toList();
         assertThat(tests).as("bugs to plant").isNotEmpty();
         return tests.stream();
+    }
+
+    private DynamicTest startHunt(PlantedBug bug) {
+        Future<List<String>> failures = hunts.submit(() -> hunt(bug));
+        return dynamicTest(bug.name(), () -> requireCaught(bug, failures.get()));
+    }
+
+    private DynamicTest startTest(PlantedBug bug) {
+        Future<ScriptedTestRun> with = hunts.submit(() -> runTest(bug, plant(bug)));
+        Future<ScriptedTestRun> without = hunts.submit(() -> runTest(bug, newDirectory(bug)));
+        return dynamicTest(bug.name(), () -> {
+            assertThat(without.get()).matches(ScriptedTestRun::hasPassed, "passes without " + bug.name());
+            assertThat(with.get()).matches(ScriptedTestRun::hasFailed, "fails with " + bug.name());
+            System.out.printf("%-42s %s%n", bug.name(), bug.checker());
+        });
     }
 
     private static void requireCaught(PlantedBug bug, List<String> failures) {
@@ -83,11 +96,28 @@ class PlantedBugsIT {
                 .findFirst();
     }
 
-    private static List<String> hunt(PlantedBug bug) throws IOException, InterruptedException {
-        // A new directory, or a class left by an earlier form of the bug would still be on the class path.
-        Path directory = Files.createTempDirectory(
+    /** A class left by an earlier form of the bug would otherwise still be on the class path. */
+    private static Path newDirectory(PlantedBug bug) throws IOException {
+        return Files.createTempDirectory(
                 Files.createDirectories(HOME.resolve("verify/target/planted-bugs")), bug.name() + "-");
+    }
+
+    private static Path plant(PlantedBug bug) throws IOException {
+        Path directory = newDirectory(bug);
         bug.plant(HOME.resolve("engine/src/main/java"), directory);
+        return directory;
+    }
+
+    private static ScriptedTestRun runTest(PlantedBug bug, Path directory) throws IOException, InterruptedException {
+        Path output = directory.resolve("test.txt");
+        List<String> jvmOptions = new ArrayList<>(QUICK_TO_START);
+        jvmOptions.addAll(List.of("-ea", "-Dtidewater.home=" + HOME));
+        runJava(directory, jvmOptions, ScriptedTestRun.commandFor(bug.checker()), output);
+        return new ScriptedTestRun(Files.readString(output));
+    }
+
+    private static List<String> hunt(PlantedBug bug) throws IOException, InterruptedException {
+        Path directory = plant(bug);
         List<String> failures = new ArrayList<>(trySeeds(bug, directory, 1, FIRST_SEEDS, QUICK_TO_START));
         if (findCatch(bug, failures).isEmpty()) {
             failures.addAll(trySeeds(bug, directory, FIRST_SEEDS + 1, MOST_SEEDS - FIRST_SEEDS, QUICK_TO_RUN));
@@ -98,28 +128,34 @@ class PlantedBugsIT {
     private static List<String> trySeeds(PlantedBug bug, Path directory, int from, int seeds, List<String> jvmOptions)
             throws IOException, InterruptedException {
         Path output = directory.resolve("failures-from-" + from + ".txt");
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(Continuations.JVM_OPTIONS);
-        command.addAll(jvmOptions);
-        command.addAll(List.of(
-                "-cp",
-                directory + File.pathSeparator + System.getProperty("java.class.path"),
+        List<String> program = List.of(
                 Hunt.class.getName(),
                 bug.checker(),
                 bug.job().name(),
                 String.valueOf(from),
                 String.valueOf(seeds),
-                String.valueOf(THREADS_PER_HUNT)));
+                String.valueOf(THREADS_PER_HUNT));
+        runJava(directory, jvmOptions, program, output);
+        return Files.readAllLines(output);
+    }
+
+    /** @param directory goes first on the class path */
+    private static void runJava(Path directory, List<String> jvmOptions, List<String> program, Path output)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(Continuations.JVM_OPTIONS);
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-cp", directory + File.pathSeparator + System.getProperty("java.class.path")));
+        command.addAll(program);
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
         try {
             assertThat(process.waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES))
-                    .as("the hunt for %s has ended; see %s", bug.name(), output)
+                    .as("the JVM that writes %s has ended", output)
                     .isTrue();
-            return Files.readAllLines(output);
         } finally {
             process.destroyForcibly();
         }
