@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntUnaryOperator;
+import java.util.function.BiPredicate;
 
 /** A key whose unread records may lie in several partitions. It is shown them all, and then says from where the next must come. */
 final class SplitKey {
@@ -25,13 +25,17 @@ final class SplitKey {
             this.firstMillis = firstMillis;
             this.latestMillis = firstMillis;
         }
+
+        String describe() {
+            return "records stamped " + firstMillis + " to " + latestMillis + " in partition " + partition;
+        }
     }
 
     private final boolean byTimestamps;
     private final List<Share> shares = new ArrayList<>(2);
 
-    SplitKey(KeyOrder order) {
-        this.byTimestamps = order == KeyOrder.TIMESTAMPS;
+    SplitKey(KeyOrder.By order) {
+        this.byTimestamps = order == KeyOrder.By.TIMESTAMPS;
     }
 
     /** One partition after another, each in its own order. */
@@ -50,20 +54,40 @@ final class SplitKey {
         share.count++;
     }
 
-    /** @param age is lower for a partition that was the key's earlier */
-    void sortBy(IntUnaryOperator age) {
-        shares.sort(Comparator.comparingInt(share -> age.applyAsInt(share.partition)));
+    /** Puts its partitions in order. Returns two of them, with their timestamps, whose order is in doubt. */
+    Optional<String> sort(KeyOrder.By order, KeyHomes homes) {
+        shares.sort(Comparator.comparingInt(share -> homes.ageOf(share.partition)));
+        return switch (order) {
+            case TIMESTAMPS -> Optional.empty();
+            case PARTITIONS -> findPair((first, second) -> !homes.precedes(first.partition, second.partition));
+            case AGREEMENT -> sortByAgreement(homes);
+        };
     }
 
-    /** Says where its timestamps give another order than its partitions do, if they do. */
-    Optional<String> disagreement() {
-        for (int i = 1; i < shares.size(); i++) {
-            Share older = shares.get(i - 1);
-            Share newer = shares.get(i);
-            if (older.latestMillis > newer.firstMillis) {
-                return Optional.of(
-                        "a record stamped %d in its old partition %d, and one stamped %d in its new partition %d"
-                                .formatted(older.latestMillis, older.partition, newer.firstMillis, newer.partition));
+    /** Whether its partitions alone give its order. They do not if it may have come back to one. */
+    boolean isOrderedBy(KeyHomes homes) {
+        return homes.isComplete()
+                && findPair((one, other) -> !homes.precedes(one.partition, other.partition)
+                                && !homes.precedes(other.partition, one.partition))
+                        .isEmpty();
+    }
+
+    private Optional<String> sortByAgreement(KeyHomes homes) {
+        if (isOrderedBy(homes)) {
+            return findPair((first, second) -> first.latestMillis > second.firstMillis);
+        }
+        shares.sort(Comparator.comparingLong(share -> share.firstMillis));
+        return findPair((first, second) ->
+                first.latestMillis >= second.firstMillis || homes.precedes(second.partition, first.partition));
+    }
+
+    private Optional<String> findPair(BiPredicate<Share, Share> isInDoubt) {
+        for (int index = 1; index < shares.size(); index++) {
+            Share second = shares.get(index);
+            for (Share first : shares.subList(0, index)) {
+                if (isInDoubt.test(first, second)) {
+                    return Optional.of(first.describe() + ", and " + second.describe());
+                }
             }
         }
         return Optional.empty();

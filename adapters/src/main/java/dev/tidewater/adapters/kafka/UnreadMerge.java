@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -52,9 +53,6 @@ final class UnreadMerge {
     /** Records that were taken out of the way, because partitions waited for each other. */
     private final Map<Place, Queue<ConsumerRecord<byte[], byte[]>>> setAside = new HashMap<>();
 
-    /** The numbers of partitions that would explain every record which is in neither its key's saved partition nor its latest. */
-    private final BitSet countsBetween = new BitSet();
-
     private long bytesSetAside;
 
     /** @param unread reads a partition from its first unread record, and ends any earlier reading of it */
@@ -67,7 +65,6 @@ final class UnreadMerge {
         this.partitions = partitions;
         this.partitioner = partitioner;
         this.unread = unread;
-        countsBetween.set(0, partitions);
     }
 
     /**
@@ -76,13 +73,13 @@ final class UnreadMerge {
      * @throws KafkaSetupException if a key's order is in doubt
      */
     void survey(KeyOrder order, Consumer<ConsumerRecord<byte[], byte[]>> each) {
+        Optional<List<Integer>> counts = countsOf(order);
         readAll(record -> {
             each.accept(record);
             if (record.key() != null
                     && partitioner != Partitioner.NONE
                     && homeOf(record.key(), partitions) != record.partition()) {
-                splitKeys.computeIfAbsent(ByteBuffer.wrap(record.key()), _ -> new SplitKey(order));
-                noteIfBetween(record.key(), record.partition());
+                splitKeys.computeIfAbsent(ByteBuffer.wrap(record.key()), _ -> new SplitKey(order.by()));
             }
         });
         if (!splitKeys.isEmpty()) {
@@ -95,25 +92,10 @@ final class UnreadMerge {
         }
         splitKeys.forEach((buffer, key) -> {
             byte[] bytes = bytesOf(buffer);
-            key.sortBy(partition -> ageOf(bytes, partition));
-            key.disagreement()
-                    .filter(_ -> order != KeyOrder.TIMESTAMPS && mayHaveComeBack(bytes))
-                    .ifPresent(evidence -> {
-                        throw new KafkaSetupException(
-                                "the order of the key '" + new String(bytes, StandardCharsets.UTF_8)
-                                        + "' is in doubt, and nothing was copied. It has " + evidence
-                                        + ". The topic has grown more than once, so the key may have come back to a partition, and only timestamps can"
-                                        + " order its records. If they say when the records were sent, give --key-order timestamps");
-                    });
-        });
-        splitKeys.forEach((buffer, key) -> {
-            byte[] bytes = bytesOf(buffer);
-            key.disagreement().filter(_ -> order == KeyOrder.AGREED).ifPresent(evidence -> {
-                throw new KafkaSetupException(
-                        "the order of the key '" + new String(bytes, StandardCharsets.UTF_8)
-                                + "' is in doubt, and nothing was copied. It has " + evidence
-                                + ". If each key has one producer, give --key-order partitions, which puts a key's old partition first."
-                                + " If a key has several, or the topic has grown three times or more, and its timestamps say when its records were sent, give --key-order timestamps");
+            KeyHomes homes = homesOf(bytes, counts);
+            key.sort(order.by(), homes).ifPresent(evidence -> {
+                throw new KafkaSetupException("the order of the key '" + new String(bytes, StandardCharsets.UTF_8)
+                        + "' is in doubt, and nothing was copied. It has " + evidence + ". " + adviceFor(key, homes));
             });
         });
     }
@@ -148,23 +130,46 @@ final class UnreadMerge {
         }
     }
 
-    private void noteIfBetween(byte[] key, int partition) {
-        if (partition == homeOf(key, savedPartitions) || countsBetween.isEmpty()) {
-            return;
+    /** Every number of partitions that the topic has had, if that is known. */
+    private Optional<List<Integer>> countsOf(KeyOrder order) {
+        List<Integer> given = order.partitionCounts();
+        if (given.isEmpty() && partitions <= savedPartitions + 1) {
+            return Optional.of(List.of(savedPartitions, partitions));
         }
-        BitSet counts = new BitSet();
-        IntStream.range(savedPartitions + 1, partitions)
-                .filter(count -> homeOf(key, count) == partition)
-                .forEach(counts::set);
-        // A record that no number explains was misplaced by its sender.
-        if (!counts.isEmpty()) {
-            countsBetween.and(counts);
+        if (given.isEmpty() && order.by() != KeyOrder.By.PARTITIONS) {
+            return Optional.empty();
         }
+        if (given.isEmpty()
+                || given.getFirst() != savedPartitions
+                || given.getLast() != partitions
+                || !given.equals(given.stream().sorted().toList())) {
+            throw new KafkaSetupException(
+                    "Kafka does not keep how often a topic has grown, and nothing was copied. Give "
+                            + describeCounts());
+        }
+        return Optional.of(given);
     }
 
-    /** After two growths a key has done so only if it is where it began. After more, any may have. */
-    private boolean mayHaveComeBack(byte[] key) {
-        return countsBetween.isEmpty() || homeOf(key, savedPartitions) == homeOf(key, partitions);
+    private KeyHomes homesOf(byte[] key, Optional<List<Integer>> counts) {
+        List<Integer> homes = counts.orElse(List.of(savedPartitions, partitions)).stream()
+                .map(count -> homeOf(key, count))
+                .toList();
+        return new KeyHomes(homes, counts.isPresent());
+    }
+
+    private String adviceFor(SplitKey key, KeyHomes homes) {
+        if (homes.isComplete() && !key.isOrderedBy(homes)) {
+            return "The key has come back to a partition, or was sent to a wrong one, so only timestamps can order its records."
+                    + " If they say when the records were sent, give --key-order timestamps";
+        }
+        return "If each key has one producer, give --key-order partitions, which puts a key's old partition first"
+                + (homes.isComplete() ? "" : ", and " + describeCounts())
+                + ". If a key has several, and its timestamps say when its records were sent, give --key-order timestamps";
+    }
+
+    private String describeCounts() {
+        return "--partition-counts with every number of partitions that the topic has had since the savepoint, in order. That is "
+                + savedPartitions + "," + partitions + " if it has grown once";
     }
 
     private static byte[] bytesOf(ByteBuffer key) {
@@ -234,17 +239,6 @@ final class UnreadMerge {
 
     private @Nullable SplitKey splitKeyOf(ConsumerRecord<byte[], byte[]> record) {
         return record.key() == null ? null : splitKeys.get(ByteBuffer.wrap(record.key()));
-    }
-
-    /** The topic may have grown more than once. A partition's age is the lowest count at which it may have been the key's. */
-    private int ageOf(byte[] key, int partition) {
-        if (partition == homeOf(key, partitions) && partition != homeOf(key, savedPartitions)) {
-            return Integer.MAX_VALUE;
-        }
-        return IntStream.range(savedPartitions, partitions)
-                .filter(count -> homeOf(key, count) == partition)
-                .findFirst()
-                .orElse(partition == homeOf(key, partitions) ? partitions : 0);
     }
 
     private int homeOf(byte[] key, int count) {

@@ -145,7 +145,7 @@ class ProducerStateIT {
                         Partitioner.NONE,
                         false,
                         target.topic(),
-                        KeyOrder.AGREED,
+                        new KeyOrder(KeyOrder.By.AGREEMENT, List.of()),
                         losses -> {
                             throw new IllegalStateException(losses.toString());
                         },

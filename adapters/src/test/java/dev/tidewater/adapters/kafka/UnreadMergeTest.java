@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Partitioner;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class UnreadMergeTest {
     private static final int KEYS = 20;
+    private static final KeyOrder AGREED = new KeyOrder(KeyOrder.By.AGREEMENT, List.of());
+    private static final KeyOrder BY_TIMESTAMPS = new KeyOrder(KeyOrder.By.TIMESTAMPS, List.of());
 
     /** In the order in which the copy must have each key's records. */
     private final List<ConsumerRecord<byte[], byte[]>> sent = new ArrayList<>();
@@ -37,7 +38,7 @@ class UnreadMergeTest {
         sendEveryKey(1, key -> 100 + key);
         sendEveryKey(4, key -> 5000 + key);
 
-        assertThat(byKey(merge(1, 4, KeyOrder.AGREED, this::partition))).isEqualTo(byKey(sent));
+        assertThat(byKey(merge(1, 4, AGREED, this::partition))).isEqualTo(byKey(sent));
     }
 
     @Test
@@ -47,7 +48,7 @@ class UnreadMergeTest {
             sendEveryKey(round < 5 ? 2 : 3, key -> millis + key);
         }
 
-        assertThat(merge(2, 3, KeyOrder.AGREED, this::partition)).isEqualTo(sent);
+        assertThat(merge(2, 3, AGREED, this::partition)).isEqualTo(sent);
     }
 
     @Test
@@ -55,8 +56,9 @@ class UnreadMergeTest {
         sendEveryKey(1, _ -> 5000);
         sendEveryKey(4, _ -> 100);
 
-        assertThatThrownBy(() -> merge(1, 4, KeyOrder.AGREED, this::partition)).hasMessageContaining("--key-order");
-        assertThat(byKey(merge(1, 4, KeyOrder.PARTITIONS, this::partition))).isEqualTo(byKey(sent));
+        assertThatThrownBy(() -> merge(1, 4, AGREED, this::partition)).hasMessageContaining("--key-order");
+        assertThat(byKey(merge(1, 4, byPartitions(List.of(1, 4)), this::partition)))
+                .isEqualTo(byKey(sent));
     }
 
     @Test
@@ -66,7 +68,8 @@ class UnreadMergeTest {
             sendEveryKey(count, _ -> random.nextLong(1000));
         }
 
-        assertThat(byKey(merge(2, 12, KeyOrder.PARTITIONS, this::partition))).isEqualTo(byKey(sent));
+        assertThat(byKey(merge(2, 12, byPartitions(List.of(2, 4, 12)), this::partition)))
+                .isEqualTo(byKey(sent));
     }
 
     @ParameterizedTest
@@ -78,13 +81,12 @@ class UnreadMergeTest {
         int saved = counts.getFirst();
         int now = counts.getLast();
 
-        for (KeyOrder order : List.of(KeyOrder.AGREED, KeyOrder.PARTITIONS)) {
+        for (KeyOrder order : List.of(new KeyOrder(KeyOrder.By.AGREEMENT, counts), byPartitions(counts))) {
             assertThatThrownBy(() -> merge(saved, now, order, this::partition))
                     .hasMessageContaining("--key-order timestamps")
                     .hasMessageNotContaining("--key-order partitions");
         }
-        assertThat(byKey(merge(saved, now, KeyOrder.TIMESTAMPS, this::partition)))
-                .isEqualTo(byKey(sent));
+        assertThat(byKey(merge(saved, now, BY_TIMESTAMPS, this::partition))).isEqualTo(byKey(sent));
     }
 
     @Test
@@ -95,7 +97,28 @@ class UnreadMergeTest {
             }
         }
 
-        assertThat(byKey(merge(4, 8, KeyOrder.PARTITIONS, this::partition))).isEqualTo(byKey(sent));
+        assertThat(byKey(merge(4, 8, byPartitions(List.of(4, 8)), this::partition)))
+                .isEqualTo(byKey(sent));
+    }
+
+    @Test
+    void anOrderByPartitionsNeedsEveryNumberOfThemFromTheOperator() {
+        sendEveryKey(2, _ -> 1);
+        sendEveryKey(6, _ -> 2);
+
+        for (List<Integer> counts : List.of(List.<Integer>of(), List.of(3, 6), List.of(2, 4), List.of(2, 5, 3, 6))) {
+            assertThatThrownBy(() -> merge(2, 6, byPartitions(counts), this::partition))
+                    .hasMessageContainingAll("--partition-counts", "2,6 if it has grown once");
+        }
+    }
+
+    @Test
+    void equalTimestampsOrderNothingUnlessTheGrowthIsKnown() {
+        List.of(2, 4, 12).forEach(count -> sendEveryKey(count, _ -> -1));
+
+        assertThatThrownBy(() -> merge(2, 12, AGREED, this::partition)).hasMessageContaining("--partition-counts");
+        assertThat(byKey(merge(2, 12, new KeyOrder(KeyOrder.By.AGREEMENT, List.of(2, 4, 12)), this::partition)))
+                .isEqualTo(byKey(sent));
     }
 
     /** A key that is alone has no others to show how often the topic has grown. */
@@ -114,20 +137,17 @@ class UnreadMergeTest {
 
             List<ConsumerRecord<byte[], byte[]>> copies;
             try {
-                copies = merge(counts.getFirst(), counts.getLast(), KeyOrder.PARTITIONS, this::partition);
+                copies = merge(counts.getFirst(), counts.getLast(), byPartitions(counts), this::partition);
             } catch (KafkaSetupException refusal) {
                 assertThat(refusal).hasMessageContaining("--key-order timestamps");
-                copies = merge(counts.getFirst(), counts.getLast(), KeyOrder.TIMESTAMPS, this::partition);
+                copies = merge(counts.getFirst(), counts.getLast(), BY_TIMESTAMPS, this::partition);
             }
             if (!byKey(copies).equals(byKey(sent))) {
                 reordered.add(key);
             }
         }
 
-        KnownBug.expectFailure(
-                "TF4",
-                "keys out of order",
-                () -> assertThat(reordered).as("keys out of order").isEmpty());
+        assertThat(reordered).as("keys out of order").isEmpty();
     }
 
     @Test
@@ -139,7 +159,8 @@ class UnreadMergeTest {
                 send("k" + key, count, 100 - sent.size());
             }
             try {
-                if (!byKey(merge(2, 6, KeyOrder.PARTITIONS, this::partition)).equals(byKey(sent))) {
+                if (!byKey(merge(2, 6, byPartitions(List.of(2, 3, 4, 6)), this::partition))
+                        .equals(byKey(sent))) {
                     reordered.add(key);
                 }
             } catch (KafkaSetupException refusal) {
@@ -147,10 +168,7 @@ class UnreadMergeTest {
             }
         }
 
-        KnownBug.expectFailure(
-                "TF4",
-                "keys out of order",
-                () -> assertThat(reordered).as("keys out of order").isEmpty());
+        assertThat(reordered).as("keys out of order").isEmpty();
     }
 
     /** Each partition has its keys in an order of its own, so partitions wait for each other. */
@@ -166,7 +184,7 @@ class UnreadMergeTest {
                 .sorted(Comparator.comparingInt(record -> Keys.hash(record.key()) * (2 * index + 1)))
                 .toList();
 
-        assertThat(byKey(merge(2, 3, KeyOrder.TIMESTAMPS, keyAfterKey))).isEqualTo(byKey(sent));
+        assertThat(byKey(merge(2, 3, BY_TIMESTAMPS, keyAfterKey))).isEqualTo(byKey(sent));
     }
 
     @Test
@@ -186,6 +204,10 @@ class UnreadMergeTest {
         assertThat(odd.corrections(false, day, 100))
                 .containsExactly("message.timestamp.type=CreateTime", "cleanup.policy=delete", "retention.bytes=-1");
         assertThat(odd.corrections(true, day, 10)).containsExactly("message.timestamp.type=CreateTime");
+    }
+
+    private static KeyOrder byPartitions(List<Integer> counts) {
+        return new KeyOrder(KeyOrder.By.PARTITIONS, counts);
     }
 
     private void sendEveryKey(int partitions, IntToLongFunction millis) {

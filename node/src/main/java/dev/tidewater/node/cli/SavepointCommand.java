@@ -22,6 +22,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -227,6 +228,15 @@ final class SavepointCommand {
                                     "What orders a key's records from its old and new partitions, if the two disagree.")
                     Optional<String> keyOrder,
             @Option(
+                            names = "--partition-counts",
+                            split = ",",
+                            paramLabel = "N",
+                            description =
+                                    "Every number of partitions that the input has had since the savepoint, such as 4,6,8."
+                                            + " '--key-order partitions' needs it.")
+                    @Nullable
+                    List<Integer> partitionCounts,
+            @Option(
                             names = "--store",
                             required = true,
                             paramLabel = "LOCATION",
@@ -248,7 +258,9 @@ final class SavepointCommand {
                             stage,
                             new KafkaAccess(bootstrap, kafkaConfig).clientConfig(),
                             to,
-                            keyOrder.map(SavepointCommand::keyOrderOf).orElse(KeyOrder.AGREED),
+                            new KeyOrder(
+                                    keyOrder.map(SavepointCommand::keyOrderOf).orElse(KeyOrder.By.AGREEMENT),
+                                    Objects.requireNonNullElse(partitionCounts, List.of())),
                             losses -> reportLosses(losses, skipLostInput));
             System.out.println("Copied " + copied + " records to " + to + ".");
         } catch (IOException | KafkaSetupException e) {
@@ -256,10 +268,10 @@ final class SavepointCommand {
         }
     }
 
-    private static KeyOrder keyOrderOf(String text) {
+    private static KeyOrder.By keyOrderOf(String text) {
         return switch (text) {
-            case "partitions" -> KeyOrder.PARTITIONS;
-            case "timestamps" -> KeyOrder.TIMESTAMPS;
+            case "partitions" -> KeyOrder.By.PARTITIONS;
+            case "timestamps" -> KeyOrder.By.TIMESTAMPS;
             default ->
                 throw new ProblemException("--key-order is 'partitions' or 'timestamps', and not '" + text + "'");
         };
