@@ -56,6 +56,7 @@ final class GarbageCollector {
     private final HeartbeatTracker roster;
     private final StoreAudit audit;
     private final SavepointTaker savepoints;
+    private final ControlCopies copies;
     private final StageTrimmer stages;
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
 
@@ -65,7 +66,13 @@ final class GarbageCollector {
     private int deleting;
     private boolean releasing;
 
-    GarbageCollector(LeaderContext context, HeartbeatTracker roster, StoreAudit audit, SavepointTaker savepoints) {
+    GarbageCollector(
+            LeaderContext context,
+            HeartbeatTracker roster,
+            StoreAudit audit,
+            SavepointTaker savepoints,
+            ControlCopies copies) {
+        this.copies = copies;
         this.savepoints = savepoints;
         this.audit = audit;
         this.context = context;
@@ -147,8 +154,9 @@ final class GarbageCollector {
     }
 
     private void trimJournals(List<Checkpoint> roots) {
-        long[] keepFrom =
-                state.journalEnds().stream().mapToLong(Long::longValue).toArray();
+        long[] keepFrom = IntStream.range(0, state.journalEnds().size())
+                .mapToLong(this::copiedEndOf)
+                .toArray();
         for (Member member : List.copyOf(state.members())) {
             RecoveryPoint point = roster.reportOf(member.term()).orElseThrow().recoveryPoint();
             if (!point.equals(member.recoveryPoint())) {
@@ -168,6 +176,16 @@ final class GarbageCollector {
                                 trimmedTo.merge(journal, keepFrom[journal.index()], Math::max);
                             }
                         })));
+    }
+
+    /** A recovery of the control log takes a trim that its copy does not know of for a term that it cannot see, and refuses. */
+    private long copiedEndOf(int journal) {
+        return copies.uploaded()
+                .filter(copy -> copy.journalId().equals(state.journalId())
+                        && journal < copy.journalEnds().size())
+                .map(copy -> Math.min(
+                        copy.journalEnds().get(journal), state.journalEnds().get(journal)))
+                .orElse(0L);
     }
 
     /**

@@ -101,7 +101,7 @@ final class Leader implements RpcEndpoint.Handler {
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.copies = new ControlCopies(context);
-        this.collector = new GarbageCollector(context, roster, audit, savepoints);
+        this.collector = new GarbageCollector(context, roster, audit, savepoints, copies);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, roster);

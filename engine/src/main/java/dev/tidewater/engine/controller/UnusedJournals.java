@@ -11,12 +11,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the probes that workers have left in journal partitions which no term has used, and logs how far they go, so that the
+ * Finds the probes that workers have left in journal partitions which no term has, and logs how far they go, so that the
  * {@link GarbageCollector} trims them. A trim that the control log does not know of would look like a hidden term to a later recovery.
+ *
+ * <p>A partition keeps its last fence, which its term must find if it wakes after the log has lost its tail. To free what lies behind
+ * a fence, this appends a copy of it.
  */
 final class UnusedJournals {
     private static final long INTERVAL_NANOS = Duration.ofSeconds(45).toNanos();
@@ -25,7 +29,7 @@ final class UnusedJournals {
     private final IntPredicate isTaken;
     private final Set<Partition> scanning = new HashSet<>();
 
-    /** Where a record lies that is no probe, such as a term's fence. */
+    /** Where a record lies whose term is not known to have ended. */
     private final Map<Partition, Long> obstacles = new HashMap<>();
 
     private long sweptNanos;
@@ -54,6 +58,7 @@ final class UnusedJournals {
     private void scanIfUnused(Partition journal) {
         long from = endOf(journal);
         if (!isTaken.test(journal.index()) && obstacles.getOrDefault(journal, -1L) != from && scanning.add(journal)) {
+            obstacles.remove(journal);
             LogScan.start(context.ports(), journal, JournalRecord.FORMAT, from, new Scan(journal, from));
         }
     }
@@ -68,6 +73,11 @@ final class UnusedJournals {
         private final long from;
         private long until;
 
+        /** The last one read, which lies at {@code until}. */
+        private Optional<JournalRecord.Fence> fence = Optional.empty();
+
+        private boolean hasRecordsBehindFence;
+
         Scan(Partition journal, long from) {
             this.journal = journal;
             this.from = from;
@@ -76,13 +86,36 @@ final class UnusedJournals {
 
         @Override
         public boolean onRecord(long offset, JournalRecord record) {
-            if (record instanceof JournalRecord.Probe) {
-                until = offset + 1;
-                return true;
+            switch (record) {
+                case JournalRecord.Probe _ -> pass(offset);
+                case JournalRecord.Commit commit when context.state().hasEnded(commit.term()) -> pass(offset);
+                case JournalRecord.Fence found when context.state().hasEnded(found.term()) -> onFence(offset, found);
+                default -> {
+                    obstacles.put(journal, until);
+                    end();
+                    return false;
+                }
             }
-            obstacles.put(journal, until);
-            end();
-            return false;
+            return true;
+        }
+
+        /** An earlier term's fence can arrive late, and means nothing to the last term. */
+        private void onFence(long offset, JournalRecord.Fence found) {
+            if (fence.filter(last -> last.term().compareTo(found.term()) > 0).isPresent()) {
+                pass(offset);
+            } else {
+                fence = Optional.of(found);
+                until = offset;
+                hasRecordsBehindFence = false;
+            }
+        }
+
+        private void pass(long offset) {
+            if (fence.isPresent()) {
+                hasRecordsBehindFence = true;
+            } else {
+                until = offset + 1;
+            }
         }
 
         @Override
@@ -107,11 +140,17 @@ final class UnusedJournals {
         /** A term that is given the partition from now on starts behind all that has been read. */
         private void end() {
             scanning.remove(journal);
-            if (until > from
-                    && journal.equals(context.journal(journal.index()))
-                    && !isTaken.test(journal.index())
-                    && endOf(journal) == from) {
+            if (!journal.equals(context.journal(journal.index()))
+                    || isTaken.test(journal.index())
+                    || endOf(journal) != from) {
+                return;
+            }
+            if (until > from) {
                 context.decisions().decide(new ControlEvent.ProbesPassed(journal.index(), until));
+            }
+            if (hasRecordsBehindFence && !obstacles.containsKey(journal)) {
+                byte[] copy = JournalRecord.FORMAT.encode(fence.orElseThrow());
+                context.decisions().whenConfirmed(() -> context.ports().log().append(journal, copy, _ -> {}));
             }
         }
     }

@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -115,17 +114,10 @@ class KafkaLossesTest extends StagedCounts {
         mend.run();
 
         recoverFromAnEmptyControlLog();
-        List<Result<JobStatus>> answers = new ArrayList<>();
-        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
-        pass(30);
+        count(1);
 
-        KnownBug.expectFailure("H22", "has been trimmed past all", () -> {
-            assertThat(answers.toString()).doesNotContain("cannot recover");
-            count(1);
-
-            assertRight(3);
-            assertThat(problems()).isEmpty();
-        });
+        assertRight(3);
+        assertThat(problems()).isEmpty();
     }
 
     private List<String> copies() {

@@ -765,12 +765,7 @@ class TimeUnderFaultsTest {
 
         Log.Extent extent = last.extent();
         assertThat(extent.end()).isGreaterThan(fencedEnd);
-        KnownBug.expectFailure(
-                "H22",
-                "records kept",
-                () -> assertThat(extent.end() - extent.start())
-                        .as("records kept")
-                        .isLessThanOrEqualTo(1));
+        assertThat(extent.end() - extent.start()).as("records kept").isOne();
     }
 
     /** The worker restarts on a machine that is two hours ahead, with a broker that does not lead its journal. The third may be down. */
