@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -67,6 +68,10 @@ final class FetchedRecords {
     private long batchEnd;
     private @Nullable RecordBatch latest;
     private @Nullable RecordBatch beforeLatest;
+
+    /** That of the batch whose records are being read. Its checksum is right. */
+    private CompressionType unpacking = CompressionType.NONE;
+
     private int nextRecordBytes;
     private long passedBytes;
     private long allowedBytes = MOST_PASSED_BYTES;
@@ -143,7 +148,7 @@ final class FetchedRecords {
         } catch (KafkaException | IllegalArgumentException | IOException | MalformedException e) {
             // What came before the damage is good. The next read meets it first.
             if (!hasAdvanced()) {
-                return new Decoded(damaged(e), wanted.maxBytes(), false);
+                return new Decoded(failure(e), wanted.maxBytes(), false);
             }
         }
         // A new leader's high watermark may trail what its predecessor already served.
@@ -165,6 +170,21 @@ final class FetchedRecords {
         return last != null && hasAdvanced() && nextOffset <= last.nextOffset()
                 ? LastBatch.fingerprintOf(last)
                 : LastBatch.NONE;
+    }
+
+    /** Kafka's decompressors wrap whatever goes wrong, so a fault of this process looks like one of the batch. */
+    private Result<Records> failure(Exception cause) {
+        Optional<String> ownFault = isOutOfMemory(cause)
+                ? Optional.of("this process has no memory to unpack them. Give it more")
+                : NativeCompression.problemWith(unpacking);
+        return ownFault.map(why -> Answers.<Records>unavailable("the records' checksum is right, but " + why))
+                .orElseGet(() -> damaged(cause));
+    }
+
+    /** zstd takes its memory outside the heap, and says so only in words. */
+    private static boolean isOutOfMemory(Exception failure) {
+        return failure.getCause() instanceof OutOfMemoryError
+                || String.valueOf(failure.getMessage()).contains("Allocation error");
     }
 
     private Result<Records> damaged(Exception cause) {
@@ -214,6 +234,7 @@ final class FetchedRecords {
             if (admitted && batch.countOrNull() > 0 && !readBatch(batch, bytes.array(), start)) {
                 return false;
             }
+            unpacking = CompressionType.NONE;
             // Compaction keeps a batch's last offset even when it removes that record.
             passRemoved(admitted ? batchEnd : batch.baseOffset());
             nextOffset = Math.max(nextOffset, batchEnd);
@@ -227,6 +248,7 @@ final class FetchedRecords {
 
     /** Returns whether it took all of it. */
     private boolean readBatch(DefaultRecordBatch batch, byte[] array, int start) throws IOException {
+        unpacking = batch.compressionType();
         if (batch.isCompressed() && scratch.length == 0) {
             scratch = new byte[BatchReader.WINDOW_BYTES];
         }

@@ -102,9 +102,22 @@ public final class UnreadCopy {
             return fetched.remove();
         }
 
+        /** The consumer's own advice for a batch that it cannot unpack is to skip it. */
+        private Iterable<ConsumerRecord<byte[], byte[]>> poll() {
+            try {
+                return consumer.poll(POLL);
+            } catch (KafkaException e) {
+                List<String> problems = NativeCompression.problems();
+                if (e.getCause() == null || problems.isEmpty()) {
+                    throw e;
+                }
+                throw new KafkaSetupException("cannot read " + partition + ": " + problems.getFirst(), e);
+            }
+        }
+
         private void fetch() {
             consumer.resume(List.of(partition));
-            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+            for (ConsumerRecord<byte[], byte[]> record : poll()) {
                 int hash = record.key() == null ? 0 : Keys.hash(record.key());
                 if (record.offset() < end && !saved.hasRead(partition.partition(), hash, record.offset())) {
                     fetched.add(record);

@@ -2,6 +2,7 @@ package dev.tidewater.node.cli;
 
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.KeyOrder;
+import dev.tidewater.adapters.kafka.NativeCompression;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
@@ -251,6 +252,7 @@ final class SavepointCommand {
                     List<Endpoint> bootstrap,
             @Option(names = "--kafka-config", paramLabel = "FILE", description = SecurityOptions.KAFKA_CONFIG)
                     Optional<Path> kafkaConfig) {
+        NativeCompression.load(Optional.empty());
         try {
             long copied = Services.savepointsIn(store)
                     .copyUnread(

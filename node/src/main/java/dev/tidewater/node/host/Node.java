@@ -1,6 +1,7 @@
 package dev.tidewater.node.host;
 
 import dev.tidewater.adapters.kafka.KafkaLog;
+import dev.tidewater.adapters.kafka.NativeCompression;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;
@@ -95,6 +96,7 @@ public final class Node {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
             Node node = new Node(config, disk::markOutOfMemory);
+            NativeCompression.load(Optional.of(directory));
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(WarmUp.begin(
@@ -181,6 +183,7 @@ public final class Node {
 
     private void control(Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
+        NativeCompression.load(Optional.empty());
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         Optional<Origin> origin = origin();

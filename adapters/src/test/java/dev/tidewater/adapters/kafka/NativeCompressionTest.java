@@ -1,0 +1,73 @@
+package dev.tidewater.adapters.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A JVM loads a library once, so each case has its own. Its temporary directory takes no files, which needs no right to mount. */
+class NativeCompressionTest {
+    private static final String UNUSABLE = "/dev/null/none";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zstd", "snappy", "lz4"})
+    void aBatchIsReadThoughTheTemporaryDirectoryIsUnusable(String compression, @TempDir Path own) throws IOException {
+        assertThat(readInAnotherJvm(compression, own.toString())).contains("Ok[value=1]");
+        assertThat(own).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zstd", "snappy"})
+    void aLibraryThatCannotBeLoadedIsNotCalledDamage(String compression) throws IOException {
+        assertThat(readInAnotherJvm(compression, UNUSABLE))
+                .contains("fault=UNAVAILABLE", "cannot load the native library for " + compression, "noexec");
+    }
+
+    private static String readInAnotherJvm(String compression, String ownDirectory) throws IOException {
+        ByteBuffer batch = MemoryRecords.withRecords(
+                        Compression.of(compression).build(), new SimpleRecord(1, new byte[100]))
+                .buffer();
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Djava.io.tmpdir=" + UNUSABLE,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        OneRead.class.getName(),
+                        ownDirectory,
+                        HexFormat.of().formatHex(Utils.toArray(batch)))
+                .redirectErrorStream(true)
+                .start();
+        return new String(process.getInputStream().readAllBytes(), UTF_8);
+    }
+
+    /** Takes its own directory and a batch, and prints how many records it has read. */
+    static final class OneRead {
+        private OneRead() {}
+
+        static void main(String[] arguments) {
+            System.setProperty("user.dir", UNUSABLE);
+            NativeCompression.load(Optional.of(Path.of(arguments[0])));
+            MemoryRecords batch =
+                    MemoryRecords.readableRecords(ByteBuffer.wrap(HexFormat.of().parseHex(arguments[1])));
+            FetchedRecords.Wanted wanted = new FetchedRecords.Wanted(new Partition("topic", 0), 0, 1 << 20, false);
+            System.out.println(FetchedRecords.decodeQuickly(wanted, new PartitionData().setRecords(batch))
+                    .orElseThrow()
+                    .result()
+                    .map(Records::count));
+        }
+    }
+}
