@@ -239,6 +239,12 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submit(() -> cluster.newProducerId(io.onLoop(then)));
     }
 
+    /** As in Kafka's own clients. */
+    @Override
+    public int firstSequence() {
+        return 0;
+    }
+
     @Override
     public int lastEpochPublishedTo(Partition partition) {
         return publishes.lastEpochWrittenTo(partition);

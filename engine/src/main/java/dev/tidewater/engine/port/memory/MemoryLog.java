@@ -1,14 +1,18 @@
 package dev.tidewater.engine.port.memory;
 
+import dev.tidewater.engine.port.ClockGap;
+import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
@@ -17,9 +21,11 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -199,6 +205,139 @@ public class MemoryLog implements Log {
     @Override
     public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
         answer(then, Integer.MAX_VALUE);
+    }
+
+    /** It has no clock but the loop's. */
+    @Override
+    public long roughnessMillis() {
+        return 0;
+    }
+
+    @Override
+    public void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
+        then.accept(Result.ok(List.of(ClockGap.NONE)));
+    }
+
+    @Override
+    public Optional<String> throttling() {
+        return Optional.empty();
+    }
+
+    /** It has no leaders, and never loses a record. */
+    @Override
+    public void readOn(
+            Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
+        read(partition, offset, maxBytes, then);
+    }
+
+    @Override
+    public void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
+        then.accept(Result.ok(Result.Done.DONE));
+    }
+
+    /** It has no followers to wait for. */
+    @Override
+    public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+        extent(partition, then);
+    }
+
+    @Override
+    public void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(0L));
+    }
+
+    @Override
+    public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
+        extent(partition, then);
+    }
+
+    /** No record counts as older. */
+    @Override
+    public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(0L));
+    }
+
+    /** Its topics have no settings. */
+    @Override
+    public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
+        then.accept(Result.ok(List.of()));
+    }
+
+    /** It forgets no producer. */
+    @Override
+    public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
+    @Override
+    public void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
+    /** It is never compacted. */
+    @Override
+    public void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(Long.MAX_VALUE));
+    }
+
+    /** It holds no batch back. */
+    @Override
+    public void findStampLimit(String topic, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(0L));
+    }
+
+    @Override
+    public int firstSequence() {
+        return 0;
+    }
+
+    @Override
+    public void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Compression compression,
+            long stampMillis,
+            LongSupplier ageNanos,
+            Consumer<Result<Position>> then) {
+        publish(partition, producerId, firstSequence, count, records, compression, stampMillis, then);
+    }
+
+    @Override
+    public int lastEpochPublishedTo(Partition partition) {
+        return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
+        then.accept(Result.ok(false));
+    }
+
+    @Override
+    public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
+        then.accept(Result.ok(false));
+    }
+
+    @Override
+    public void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
+        then.accept(Result.ok(List.of()));
+    }
+
+    @Override
+    public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
+    @Override
+    public long unseenRestarts() {
+        return 0;
+    }
+
+    @Override
+    public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+        estimateEnds(partition.topic(), partition.index() + 1, ends -> then.accept(ends.map(List::getLast)));
     }
 
     private Position endOf(Partition partition) {

@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Result.Done;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -24,6 +25,7 @@ import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.Weather;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -444,6 +446,35 @@ public final class SimLog implements Log {
                         kafka.partitions(topic).isEmpty()
                                 ? noSuchTopic(topic)
                                 : Result.ok(kafka.maxMessageBytes(topic))));
+    }
+
+    /** A simulated broker always starts a new leader epoch, so {@link #readOn} finds every loss. */
+    @Override
+    public void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
+        then.accept(Result.ok(Result.Done.DONE));
+    }
+
+    /** Simulated topics have no settings that could be wrong. */
+    @Override
+    public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
+        then.accept(Result.ok(List.of()));
+    }
+
+    /** Simulated topics have no such setting to read. */
+    @Override
+    public void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
+    /** Only brokers that restart unseen need this, and the simulated ones never do. */
+    @Override
+    public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
+    @Override
+    public long unseenRestarts() {
+        return 0;
     }
 
     private <T> void call(
