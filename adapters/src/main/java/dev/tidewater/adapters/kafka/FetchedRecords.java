@@ -145,7 +145,7 @@ final class FetchedRecords {
             if (!hasAdvanced()) {
                 throw e;
             }
-        } catch (KafkaException | IllegalArgumentException | IOException | MalformedException e) {
+        } catch (KafkaException | IllegalArgumentException | IOException | MalformedException | LinkageError e) {
             // What came before the damage is good. The next read meets it first.
             if (!hasAdvanced()) {
                 return new Decoded(failure(e), wanted.maxBytes(), false);
@@ -173,21 +173,24 @@ final class FetchedRecords {
     }
 
     /** Kafka's decompressors wrap whatever goes wrong, so a fault of this process looks like one of the batch. */
-    private Result<Records> failure(Exception cause) {
+    private Result<Records> failure(Throwable cause) {
         Optional<String> ownFault = isOutOfMemory(cause)
                 ? Optional.of("this process has no memory to unpack them. Give it more")
                 : NativeCompression.problemWith(unpacking);
+        if (ownFault.isEmpty() && cause instanceof LinkageError unforeseen) {
+            throw unforeseen;
+        }
         return ownFault.map(why -> Answers.<Records>unavailable("the records' checksum is right, but " + why))
                 .orElseGet(() -> damaged(cause));
     }
 
     /** zstd takes its memory outside the heap, and says so only in words. */
-    private static boolean isOutOfMemory(Exception failure) {
+    private static boolean isOutOfMemory(Throwable failure) {
         return failure.getCause() instanceof OutOfMemoryError
                 || String.valueOf(failure.getMessage()).contains("Allocation error");
     }
 
-    private Result<Records> damaged(Exception cause) {
+    private Result<Records> damaged(Throwable cause) {
         String extent =
                 batchEnd > nextOffset ? ", in a batch whose header says that offset " + batchEnd + " follows," : "";
         return Result.failed(

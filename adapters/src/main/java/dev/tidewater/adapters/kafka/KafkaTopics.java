@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -96,27 +95,19 @@ public final class KafkaTopics implements AutoCloseable {
 
     /** With as many replicas as are safe. */
     public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
-        createMissing(topics, jobTopics, List.of(), partitions, OptionalInt.empty());
-    }
-
-    /** For a job with no event time. */
-    public void createMissing(
-            Topics topics, List<String> jobTopics, List<String> written, int partitions, OptionalInt askedReplicas) {
-        createMissing(topics, jobTopics, written, Map.of(), partitions, askedReplicas);
+        createMissing(topics, jobTopics, Map.of(), partitions, OptionalInt.empty());
     }
 
     /**
      * Creates whichever topics do not exist, the job's with this many partitions, and then checks them all.
      *
-     * @param written those of the job's topics that are to refuse old timestamps. An input must take a backfill
-     * @param timed those that are to refuse timestamps which are further ahead than this
+     * @param settings by topic, as {@link JobTopicSettings} gives them
      * @param askedReplicas the operator's choice, if there is one
      */
     public void createMissing(
             Topics topics,
             List<String> jobTopics,
-            List<String> written,
-            Map<String, Duration> timed,
+            Map<String, Map<String, String>> settings,
             int partitions,
             OptionalInt askedReplicas) {
         Map<String, Integer> missing = new LinkedHashMap<>();
@@ -130,8 +121,7 @@ public final class KafkaTopics implements AutoCloseable {
             create(
                     topics,
                     missing,
-                    written,
-                    timed,
+                    settings,
                     askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS));
             existing.addAll(missing.keySet());
         }
@@ -141,14 +131,12 @@ public final class KafkaTopics implements AutoCloseable {
     private void create(
             Topics topics,
             Map<String, Integer> partitions,
-            List<String> written,
-            Map<String, Duration> timed,
+            Map<String, Map<String, String>> jobSettings,
             int replicas) {
         List<NewTopic> wanted = new ArrayList<>();
         partitions.forEach((name, count) -> {
             Map<String, String> settings = new HashMap<>(TopicSettings.forNewTopic(topics.useOf(name), replicas));
-            settings.putAll(written.contains(name) ? OutputGuards.FOR_NEW_TOPIC : Map.of());
-            Optional.ofNullable(timed.get(name)).map(StampLimits::forNewTopic).ifPresent(settings::putAll);
+            settings.putAll(jobSettings.getOrDefault(name, Map.of()));
             wanted.add(new NewTopic(name, count, (short) replicas).configs(settings));
         });
         admin.createTopics(wanted).values().forEach((name, created) -> {
@@ -218,7 +206,7 @@ public final class KafkaTopics implements AutoCloseable {
                 == 0;
     }
 
-    private Map<String, String> settingsOf(String name) {
+    Map<String, String> settingsOf(String name) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
         Config config = awaitTopic(
                 name, () -> admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource)));

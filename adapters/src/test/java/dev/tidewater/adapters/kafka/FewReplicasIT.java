@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,7 +60,7 @@ class FewReplicasIT {
     @Test
     void withTooFewBrokersNothingIsCreatedAndTheWayOutIsNamed() throws Exception {
         Topics topics = new Topics("too-many");
-        assertThatThrownBy(() -> setup.createMissing(topics, List.of(), List.of(), 1, OptionalInt.of(4)))
+        assertThatThrownBy(() -> setup.createMissing(topics, List.of(), Map.of(), 1, OptionalInt.of(4)))
                 .hasMessageContaining("--replicas");
         assertThat(kafka.admin.listTopics().names().get()).doesNotContain(topics.control(), topics.journal());
     }
@@ -69,7 +70,7 @@ class FewReplicasIT {
         Topics topics = new Topics("existing");
         await().atMost(PATIENCE)
                 .ignoreExceptions()
-                .untilAsserted(() -> setup.createMissing(topics, List.of(), List.of(), 1, OptionalInt.of(2)));
+                .untilAsserted(() -> setup.createMissing(topics, List.of(), Map.of(), 1, OptionalInt.of(2)));
         setup.createMissing(topics, List.of(), 1);
 
         await().atMost(PATIENCE)

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.adapters.transport.FreePorts;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -59,6 +63,33 @@ class KafkaTopicsIT {
     static void stopKafka() {
         setup.close();
         kafka.close();
+    }
+
+    @Test
+    void upsertsAreCompactedAfterAWeekAndRejectsAreKeptBySize() {
+        Job job = Job.reading("events", Codecs.STRING, Codecs.STRING)
+                .writing(
+                        Output.upserts("totals", Codecs.STRING, Codecs.LONG),
+                        Output.appends("alerts", Codecs.STRING, Codecs.LONG),
+                        Output.upserts("mixed", Codecs.STRING, Codecs.LONG),
+                        Output.appends("mixed", Codecs.STRING, Codecs.LONG))
+                .deadLetters("rejects")
+                .process((_, _, _) -> {});
+        Topics topics = new Topics("kept");
+
+        setup.createMissing(topics, topics.usedBy(job), JobTopicSettings.of(topics, job), 1, OptionalInt.empty());
+
+        assertThat(setup.settingsOf("totals"))
+                .containsEntry("cleanup.policy", "compact,delete")
+                .containsEntry("min.compaction.lag.ms", "604800000")
+                .containsEntry("retention.ms", "-1")
+                .containsEntry("retention.bytes", "-1");
+        assertThat(setup.settingsOf("rejects"))
+                .containsEntry("retention.ms", "-1")
+                .containsEntry("retention.bytes", "10737418240");
+        assertThat(List.of("events", "alerts", "mixed"))
+                .allSatisfy(
+                        topic -> assertThat(setup.settingsOf(topic)).containsEntry("retention.bytes", "1000000000"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.KafkaTopics;
@@ -173,8 +174,7 @@ public final class Services {
                 kafka.createMissing(
                         new Topics(jobName),
                         new Topics(jobName).usedBy(job),
-                        new Topics(jobName).outputsOf(job),
-                        Topics.timedInputsOf(job),
+                        JobTopicSettings.of(new Topics(jobName), job),
                         partitions.get(),
                         replicas);
             } else {
