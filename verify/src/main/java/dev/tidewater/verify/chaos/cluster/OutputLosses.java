@@ -162,7 +162,15 @@ public final class OutputLosses {
         readToTheEnd();
         kafka.configure(
                 clients.outputs(),
-                Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0", "min.compaction.lag.ms", "0"));
+                Map.of(
+                        "cleanup.policy",
+                        "compact",
+                        "segment.ms",
+                        "100",
+                        "min.cleanable.dirty.ratio",
+                        "0",
+                        "min.compaction.lag.ms",
+                        "0"));
         Administrator.until("the outputs are compacted", () -> {
             // The cleaner leaves the open segment alone, and only a write closes it.
             kafka.overwrite(lasts.values());
