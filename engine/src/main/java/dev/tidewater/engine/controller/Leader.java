@@ -38,6 +38,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.Parts;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -73,10 +74,6 @@ final class Leader implements RpcEndpoint.Handler {
     private final Planning planning;
     private final StoreAudit audit;
     private final ControlCopies copies;
-    private final GarbageCollector collector;
-    private final UnusedJournals unusedJournals;
-    private final Markers markers;
-    private final Challenges challenges;
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
 
@@ -87,23 +84,23 @@ final class Leader implements RpcEndpoint.Handler {
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
-    private final TableWaits tableWaits;
+    private final Parts parts = new Parts();
 
-    private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
+    private Leader(LeaderContext unguarded, JobId id, Scaling scaling, Site site, long generation) {
         this.id = id;
         StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
         this.context = unguarded.withPorts(guard.ports());
         this.state = context.state();
         this.decisions = context.decisions();
         this.roster = new HeartbeatTracker(context);
-        this.markers = new Markers(unguarded, guard, generation);
-        this.challenges = new Challenges(context, roster, guard, generation);
+        Markers markers = new Markers(unguarded, guard, generation);
+        Challenges challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.copies = new ControlCopies(context);
-        this.collector = new GarbageCollector(context, roster, audit, savepoints);
+        GarbageCollector collector = new GarbageCollector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
-        this.unusedJournals = new UnusedJournals(context, admissions::isTaken);
+        UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, audit::hasFoundLosses, this::fence);
         this.closingTerms = new ClosingTerms(context);
@@ -126,37 +123,44 @@ final class Leader implements RpcEndpoint.Handler {
                 lostTails,
                 repeats,
                 journalReplacer);
-        this.tableWaits = new TableWaits(context, roster);
-        this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning);
+        TableWaits tableWaits = new TableWaits(context, roster);
+        this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning, parts::problems);
         this.replies = new DurableReplies(context, overview);
-        overview.alsoReport(savepoints::problems);
-        overview.alsoReport(planning::problems);
-        overview.alsoReport(journalReplacer::problems);
-        overview.alsoReport(lostTails::problems);
-        overview.alsoReport(audit::problems);
-        overview.alsoReport(repeats::problems);
-        overview.alsoReport(hungCalls::problems);
-        overview.alsoReport(detector::problems);
+
+        // A problem that explains others is listed before them.
+        parts.reporting(savepoints::problems);
+        parts.reporting(planning::problems);
+        parts.onStart(() -> markers.start(site));
+        parts.onTick(assignments::tick);
+        parts.onTick(detector::tick);
+        parts.onStart(challenges::start).onTick(challenges::tick);
+        parts.onStart(journal::start).reporting(journalReplacer::problems);
+        parts.onTick(replies::tick);
+        parts.onTick(closingTerms::tick);
+        parts.onTick(remedies::tick);
+        parts.onStart(earlierReceipts::start).onTick(earlierReceipts::tick);
+        parts.onStart(lostTails::start).onTick(lostTails::tick).reporting(lostTails::problems);
+        parts.reporting(audit::problems);
+        parts.onStart(copies::start);
+        parts.onStart(repeats::start).reporting(repeats::problems);
+        parts.reporting(hungCalls::problems);
+        parts.reporting(detector::problems);
+        parts.onStart(collector::start);
+        parts.onStart(savepoints::start);
+        parts.onStart(overview::start);
+        parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
+        parts.onTick(tableWaits::tick);
     }
 
     static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
-        Leader leader = new Leader(context, id, scaling, generation);
+        Leader leader = new Leader(context, id, scaling, site, generation);
         context.decisions().beforeEach(event -> {
             leader.copies.onEvent(event);
             leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
         });
         context.exchange().handleWith(leader);
-        leader.markers.start(site);
-        leader.challenges.start();
-        leader.journal.start();
-        leader.earlierReceipts.start();
-        leader.lostTails.start();
-        leader.copies.start();
-        leader.repeats.start();
-        leader.collector.start();
-        leader.savepoints.start();
-        leader.overview.start();
+        leader.parts.start();
         leader.tick();
         leader.planning.start();
         return leader;
@@ -294,6 +298,12 @@ final class Leader implements RpcEndpoint.Handler {
         return journal.isUsable() && !journalReplacer.isUnderWay();
     }
 
+    private void ifJournalIsUsable(Runnable action) {
+        if (hasJournal()) {
+            action.run();
+        }
+    }
+
     private void endWithoutFence(Member member) {
         closingTerms.forget(member.term());
         decisions.decide(new ControlEvent.TermEnded(member.term(), 0));
@@ -351,18 +361,7 @@ final class Leader implements RpcEndpoint.Handler {
     }
 
     private void tick() {
-        assignments.tick();
-        detector.tick();
-        challenges.tick();
-        replies.tick();
-        closingTerms.tick();
-        remedies.tick();
-        earlierReceipts.tick();
-        lostTails.tick();
-        if (hasJournal()) {
-            unusedJournals.tick();
-        }
-        tableWaits.tick();
+        parts.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** What a term says of itself, to the controller and in its own metrics. */
 final class HeartbeatBuilder {
@@ -32,6 +31,7 @@ final class HeartbeatBuilder {
     private final Supplier<Readiness> stance;
     private final Supplier<Optional<String>> diskFault;
     private final UnreachedInputs unreachedInputs;
+    private final Supplier<List<String>> problems;
     private final FallbackOffers fallbacks;
     private final TroubleLog troubleLog = new TroubleLog();
 
@@ -42,9 +42,8 @@ final class HeartbeatBuilder {
             SavepointHandler cuts,
             StoreGuard guard,
             Scrubber scrubber,
-            Supplier<Readiness> stance,
-            Supplier<Optional<String>> diskFault,
-            UnreachedInputs unreachedInputs) {
+            WorkerContext worker,
+            Supplier<List<String>> problems) {
         this.workshop = workshop;
         this.facilities = workshop.facilities();
         this.ranges = ranges;
@@ -52,9 +51,10 @@ final class HeartbeatBuilder {
         this.cuts = cuts;
         this.guard = guard;
         this.scrubber = scrubber;
-        this.stance = stance;
-        this.diskFault = diskFault;
-        this.unreachedInputs = unreachedInputs;
+        this.stance = worker.readiness();
+        this.diskFault = worker.diskFault();
+        this.unreachedInputs = worker.unreachedInputs();
+        this.problems = problems;
         this.fallbacks = new FallbackOffers(workshop, ranges);
     }
 
@@ -98,8 +98,7 @@ final class HeartbeatBuilder {
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities.tally().toCounters(facilities.memory().usedBytes()),
-                Stream.concat(committer.problems().stream(), workshop.services().problem().stream())
-                        .toList(),
+                problems.get(),
                 vitals,
                 workshop.skips().skippedTimers(),
                 guard.check(),

@@ -206,6 +206,21 @@ public final class Worker {
         return warm.getAsBoolean() ? Readiness.WARM : Readiness.WARMING;
     }
 
+    private WorkerContext context() {
+        return new WorkerContext(
+                settings,
+                topics,
+                AbandonedTimers.ignoredBy(job, code.schema().abandoned()),
+                code,
+                trace,
+                exchange,
+                controllers,
+                this::stance,
+                diskWatch::fault,
+                unreachedInputs,
+                () -> onGranted.run());
+    }
+
     private void beginLife() {
         exchange.handleWith(new RpcEndpoint.Handler() {});
         new Backoff(ports.loop())
@@ -259,25 +274,10 @@ public final class Worker {
                 Term term = assignment.admission().term();
                 LOG.info("Joined as term {}", term);
                 everAdmitted = true;
-                current = WorkerTerm.start(
-                        guard,
-                        leftovers,
-                        settings,
-                        topics,
-                        AbandonedTimers.ignoredBy(job, code.schema().abandoned()),
-                        code,
-                        trace,
-                        exchange,
-                        controllers,
-                        assignment,
-                        Worker.this::stance,
-                        diskWatch::fault,
-                        unreachedInputs,
-                        () -> onGranted.run(),
-                        ending -> {
-                            life.end();
-                            onTermEnded(term, ending);
-                        });
+                current = WorkerTerm.start(context(), guard, leftovers, assignment, ending -> {
+                    life.end();
+                    onTermEnded(term, ending);
+                });
             }
 
             @Override

@@ -3,13 +3,12 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.Parts;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -53,7 +52,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** One term: the epochs that it holds, and the turns that they take on the loop. */
@@ -77,7 +75,6 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final TreeMap<Epoch, RangeTask> ranges = new TreeMap<>();
     private final TaskContext workshop;
     private final FlushScheduler snapshots;
-    private final WorkingSetSaver workingSets;
     private final MigrationSource departures;
     private final QueryHandler reads;
     private final ConnectionWarmupHandler greetings;
@@ -92,7 +89,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final HeartbeatBuilder reports;
-    private final ClockPoll clockPoll;
+    private final Parts parts = new Parts();
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
     private final LinkedHashMap<Epoch, RangeTask.Handed> handovers = new LinkedHashMap<>();
@@ -101,34 +98,32 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private boolean stepScheduled;
     private int firstToRun;
 
+    /** As of the last tick. */
+    private long bytesToMove;
+
     private WorkerTerm(
+            WorkerContext worker,
             StoreGuard guard,
             List<String> leftovers,
-            Settings settings,
-            Topics topics,
-            Job job,
-            Code code,
-            CallTrace trace,
-            RpcEndpoint exchange,
-            List<Address> controllers,
             Message.Assignment first,
-            Supplier<Readiness> stance,
-            Supplier<Optional<String>> diskFault,
-            UnreachedInputs unreachedInputs,
-            Runnable onGranted,
             Consumer<Ending> onEnded) {
+        Settings settings = worker.settings();
+        Topics topics = worker.topics();
+        Job job = worker.job();
+        Code code = worker.code();
+        RpcEndpoint exchange = worker.exchange();
         this.guard = guard;
-        this.trace = trace;
+        this.trace = worker.trace();
         trace.beginTerm(
                 first.layout().instance(), code.build(), first.admission().nonce());
         this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
 
-        this.onGranted = onGranted;
+        this.onGranted = worker.onGranted();
         this.onEnded = onEnded;
         JobTopology layout = first.layout();
         this.facilities = TermContext.open(ports, settings, topics, layout, first.admission(), exchange);
-        this.link = new ControllerLink(facilities, controllers, this::heartbeatReport);
+        this.link = new ControllerLink(facilities, worker.controllers(), this::heartbeatReport);
         CommitDraft draft = new CommitDraft(job, layout);
         LatencyLog pulse = new LatencyLog(facilities);
         Committer committer =
@@ -140,7 +135,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 ports.log()::roughnessMillis,
                 JobClock.isUsedBy(job));
         byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
-        this.clockPoll = new ClockPoll(
+        ClockPoll clockPoll = new ClockPoll(
                 ports.loop(), clock, then -> ports.log().compareClocks(topics.journal(), probe, then), this::wake);
         InputFetcher inputs = new InputFetcher(
                 ports,
@@ -178,7 +173,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 this::wake,
                 link::reportSoon);
         this.snapshots = new FlushScheduler(facilities, ranges.values());
-        this.workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
+        WorkingSetSaver workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
         this.departures = new MigrationSource(
                 facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(RangeTask::frozenCopy));
         this.greetings = new ConnectionWarmupHandler(facilities, layout);
@@ -194,47 +189,31 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts);
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
-                workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault, unreachedInputs);
+                workshop, ranges.values(), snapshots, cuts, guard, scrubber, worker, parts::problems);
+
+        parts.onStart(link::start);
+        parts.onStart(this::proveItCanCommit).reporting(committer::problems);
+        parts.reporting(() -> workshop.services().problem().stream().toList());
+        parts.onTick(this::tickRanges);
+        parts.onTick(inputs::watchEnds);
+        parts.onTick(clock::tick);
+        parts.onTick(clockPoll::tick);
+        parts.onTick(pulse::tick);
+        parts.onTick(partCopies::tick);
+        parts.onTick(waiver::tick);
+        parts.onTick(() -> workingSets.tick(bytesToMove > 0));
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
     static WorkerTerm start(
+            WorkerContext worker,
             StoreGuard guard,
             List<String> leftovers,
-            Settings settings,
-            Topics topics,
-            Job job,
-            Code code,
-            CallTrace trace,
-            RpcEndpoint exchange,
-            List<Address> controllers,
             Message.Assignment first,
-            Supplier<Readiness> stance,
-            Supplier<Optional<String>> diskFault,
-            UnreachedInputs unreachedInputs,
-            Runnable onGranted,
             Consumer<Ending> onEnded) {
-        WorkerTerm term = new WorkerTerm(
-                guard,
-                leftovers,
-                settings,
-                topics,
-                job,
-                code,
-                trace,
-                exchange,
-                controllers,
-                first,
-                stance,
-                diskFault,
-                unreachedInputs,
-                onGranted,
-                onEnded);
-        exchange.handleWith(term);
-        term.link.start();
-        // It is given no work until the leader knows that it can commit.
-        term.workshop.committer().commitNow();
-        term.workshop.committer().afterNextCommit(term.link::reportSoon);
+        WorkerTerm term = new WorkerTerm(worker, guard, leftovers, first, onEnded);
+        worker.exchange().handleWith(term);
+        term.parts.start();
         term.tick();
         term.scrubber.start();
         term.onNotice(first);
@@ -426,8 +405,14 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         }
     }
 
-    private void tick() {
-        long bytesToMove = 0;
+    /** It is given no work until the leader knows that it can commit. */
+    private void proveItCanCommit() {
+        workshop.committer().commitNow();
+        workshop.committer().afterNextCommit(link::reportSoon);
+    }
+
+    private void tickRanges() {
+        bytesToMove = 0;
         for (RangeTask range : ranges.values()) {
             range.tick();
             bytesToMove += range.bytesToMove();
@@ -435,13 +420,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         facilities.pacer().tick(bytesToMove, workshop.committer().stalledNanos());
         snapshots.startDue(workshop.committer().counted());
         wake();
-        workshop.inputs().watchEnds();
-        workshop.stages().clock().tick();
-        clockPoll.tick();
-        workshop.pulse().tick();
-        partCopies.tick();
-        waiver.tick();
-        workingSets.tick(bytesToMove > 0);
+    }
+
+    private void tick() {
+        parts.tick();
         Duration interval = facilities.settings().tickInterval();
         long dueNanos = ports.loop().nanos() + interval.toNanos();
         ports.loop().schedule(interval, () -> {

@@ -58,16 +58,18 @@ public final class StatusBuilder {
     private final Trends trends;
     private final SettingsWatch topicSettings;
     private final OutputSizes outputSizes;
-    private final List<Supplier<List<String>>> causes = new ArrayList<>();
+    private final Supplier<List<String>> causes;
     private long plannedNanos;
 
+    /** @param causes gives the problems that explain others, and so come first */
     public StatusBuilder(
             LeaderContext context,
             HeartbeatTracker roster,
             Admissions admissions,
             ClosingTerms closingTerms,
             StuckWorkers stuck,
-            Planning planning) {
+            Planning planning,
+            Supplier<List<String>> causes) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -75,6 +77,7 @@ public final class StatusBuilder {
         this.closingTerms = closingTerms;
         this.stuck = stuck;
         this.planning = planning;
+        this.causes = causes;
         this.plannedNanos = context.nanos();
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.outputSizes = new OutputSizes(context);
@@ -83,13 +86,7 @@ public final class StatusBuilder {
         this.trends = new Trends(context, roster, ranges);
     }
 
-    /** Adds problems that explain others, and so come first. */
-    public void alsoReport(Supplier<List<String>> source) {
-        causes.add(source);
-    }
-
     public void start() {
-
         progress.start();
         trends.start();
         outputSizes.start();
@@ -232,8 +229,7 @@ public final class StatusBuilder {
 
     /** Causes come first, and then what follows from them. */
     private List<String> problems(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
-        List<String> problems = new ArrayList<>();
-        causes.forEach(source -> problems.addAll(source.get()));
+        List<String> problems = new ArrayList<>(causes.get());
         context.decisions().problem().ifPresent(why -> problems.add("the controller " + why));
         List<String> obstacles = obstaclesToNewWorkers(workers, unowned);
         problems.addAll(obstacles);
