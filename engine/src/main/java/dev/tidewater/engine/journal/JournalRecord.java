@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
@@ -92,6 +93,18 @@ public sealed interface JournalRecord {
             @Field(30) List<Long> skippedTimers,
             @Field(31) Optional<FutureRecord> futureRecord,
             @Field(60) List<StateNote> notes) {
+        /**
+         * The checkpoint that follows from this section, but for its cells. The range's owner and the controller that closes a
+         * dead owner's term both go by this, so a failover cannot lose what a handover keeps.
+         */
+        public Checkpoint applyTo(Checkpoint before) {
+            return before.advancedTo(offset, watermark)
+                    .withReadEnds(readEnds.stream())
+                    .afterSkipping(skippedTimers)
+                    .stoppingBefore(futureRecord.stream())
+                    .noting(notes);
+        }
+
         public Section withNotes(List<StateNote> others) {
             return new Section(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, others);
         }

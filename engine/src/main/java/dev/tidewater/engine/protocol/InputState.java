@@ -53,7 +53,7 @@ public record InputState(
         /** To pass over deleted records is not to accept a lost tail, so the log beyond them must still be the one that was seen. */
         Checkpoint applyTo(Checkpoint closing) {
             return closing.withOffsets(this::apply)
-                    .withReadEnds(closing.readEnds().stream().filter(end -> end.offset() > until));
+                    .withReadEnds(closing.source().readEnds().stream().filter(end -> end.offset() > until));
         }
 
         long apply(long offset) {

@@ -73,7 +73,7 @@ public final class BoundedLateness implements WatermarkRule {
     public void onStart(Checkpoint checkpoint) {
         watermark = checkpoint.watermark();
         inheritedWatermark = watermark;
-        future.inherit(checkpoint.futureRecords());
+        future.inherit(checkpoint.source().futureRecords());
     }
 
     @Override

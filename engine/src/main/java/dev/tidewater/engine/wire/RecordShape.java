@@ -6,12 +6,15 @@ import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +24,17 @@ final class RecordShape {
             Map.of(long.class, 0L, int.class, 0, boolean.class, false, String.class, "", byte[].class, new byte[0]);
 
     /**
-     * One component.
+     * One numbered field, of the record or of one that is {@link Embedded} in it.
      *
-     * @param position among the constructor's arguments
+     * @param position among all such fields, in the order of their declarations
      * @param shape of the value, or of what it holds if it is an {@code Optional}
      * @param ifAbsent a field with this value is not written; null if the field is required
      */
     private record Slot(
             int number,
             int position,
-            Method accessor,
+            String name,
+            UnaryOperator<Object> getter,
             Shape shape,
             boolean isWrapped,
             @Nullable Object ifAbsent) {
@@ -40,22 +44,49 @@ final class RecordShape {
     }
 
     private final Class<?> type;
-    private final Constructor<?> constructor;
+    private final Function<Object[], Object> assembler;
     private final Slot[] slots;
 
     private RecordShape(Class<?> type) {
-        RecordComponent[] components = type.getRecordComponents();
+        List<Slot> declared = new ArrayList<>();
         this.type = type;
-        this.constructor = constructorOf(type);
-        this.slots = IntStream.range(0, components.length)
-                .mapToObj(position -> slotOf(components[position], position))
-                .sorted(Comparator.comparingInt(Slot::number))
-                .toArray(Slot[]::new);
+        this.assembler = addSlots(type, UnaryOperator.identity(), declared);
+        this.slots =
+                declared.stream().sorted(Comparator.comparingInt(Slot::number)).toArray(Slot[]::new);
         for (int i = 1; i < slots.length; i++) {
             if (slots[i].number() == slots[i - 1].number()) {
                 throw new IllegalArgumentException(describe(slots[i]) + " shares its number with another field");
             }
         }
+    }
+
+    /**
+     * Adds a slot for each field of a record, and returns how to make that record from the values of all slots.
+     *
+     * @param path from the outermost record to this one
+     */
+    private static Function<Object[], Object> addSlots(Class<?> type, UnaryOperator<Object> path, List<Slot> slots) {
+        List<Function<Object[], Object>> arguments = new ArrayList<>();
+        for (RecordComponent component : type.getRecordComponents()) {
+            Method accessor = accessorOf(component);
+            UnaryOperator<Object> getter = outermost -> reflect(() -> accessor.invoke(path.apply(outermost)));
+            if (!component.isAnnotationPresent(Embedded.class)) {
+                int position = slots.size();
+                slots.add(slotOf(component, position, getter));
+                arguments.add(values -> values[position]);
+            } else if (component.getType().isRecord() && !component.isAnnotationPresent(Field.class)) {
+                arguments.add(addSlots(component.getType(), getter, slots));
+            } else {
+                throw new IllegalArgumentException(type.getName() + "." + component.getName()
+                        + " is @Embedded, so it must be a record and have no @Field");
+            }
+        }
+        Constructor<?> constructor = constructorOf(type);
+        return values -> {
+            Object[] own = new Object[arguments.size()];
+            Arrays.setAll(own, i -> arguments.get(i).apply(values));
+            return reflect(() -> constructor.newInstance(own));
+        };
     }
 
     static Shape of(Class<?> type) {
@@ -80,7 +111,7 @@ final class RecordShape {
 
     private void write(Object record, ByteWriter out) {
         for (Slot slot : slots) {
-            Object value = reflect(() -> slot.accessor().invoke(record));
+            Object value = slot.getter().apply(record);
             if (slot.ifAbsent() == null || !isDefault(value, slot.ifAbsent())) {
                 out.writeVarLong(slot.tag());
                 slot.shape().write(slot.isWrapped() ? ((Optional<?>) value).orElseThrow() : value, out);
@@ -118,7 +149,7 @@ final class RecordShape {
         for (; next < slots.length; next++) {
             values[slots[next].position()] = absent(slots[next]);
         }
-        return reflect(() -> constructor.newInstance(values));
+        return assembler.apply(values);
     }
 
     private Object present(Slot slot, int tag, ByteReader in) {
@@ -138,10 +169,10 @@ final class RecordShape {
     }
 
     private String describe(Slot slot) {
-        return type.getSimpleName() + "." + slot.accessor().getName() + " (field " + slot.number() + ")";
+        return type.getSimpleName() + "." + slot.name() + " (field " + slot.number() + ")";
     }
 
-    private static Slot slotOf(RecordComponent component, int position) {
+    private static Slot slotOf(RecordComponent component, int position, UnaryOperator<Object> getter) {
         String name = component.getDeclaringRecord().getName() + "." + component.getName();
         Field field = component.getAnnotation(Field.class);
         if (field == null || field.value() <= 0) {
@@ -161,7 +192,7 @@ final class RecordShape {
                 throw new IllegalArgumentException(name + " has a type with no default; make it an Optional");
             }
         }
-        return new Slot(field.value(), position, accessorOf(component), Shape.of(type), isWrapped, ifAbsent);
+        return new Slot(field.value(), position, component.getName(), getter, Shape.of(type), isWrapped, ifAbsent);
     }
 
     private static Method accessorOf(RecordComponent component) {

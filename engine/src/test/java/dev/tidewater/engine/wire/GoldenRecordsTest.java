@@ -139,7 +139,7 @@ class GoldenRecordsTest {
     }
 
     private static boolean showsEveryField(String samples, Class<?> record) {
-        return Stream.of(record.getRecordComponents())
+        return Numbering.fieldsOf(record)
                 .allMatch(
                         it -> samples.contains(" " + it.getName() + "=") || samples.contains(" " + it.getName() + "."));
     }

@@ -96,6 +96,12 @@ final class Numbering {
                                 leaf -> leaf.getAnnotation(Case.class).value()));
     }
 
+    /** A record's components, with those of an {@link Embedded} record in its place. */
+    static Stream<RecordComponent> fieldsOf(Class<?> record) {
+        return Stream.of(record.getRecordComponents())
+                .flatMap(it -> it.isAnnotationPresent(Embedded.class) ? fieldsOf(it.getType()) : Stream.of(it));
+    }
+
     private void visit(Type type) {
         switch (type) {
             case ParameterizedType generic -> visit(generic.getActualTypeArguments()[0]);
@@ -124,7 +130,7 @@ final class Numbering {
     }
 
     private void visitRecord(Class<?> type) {
-        for (RecordComponent component : type.getRecordComponents()) {
+        for (RecordComponent component : fieldsOf(type).toList()) {
             String meaning = component.getName() + " " + nameOf(component.getGenericType());
             if (type.isAnnotationPresent(Inline.class)) {
                 add(type, "inline", meaning);

@@ -84,7 +84,8 @@ final class Samples {
                     Method accessor = component.getAccessor();
                     accessor.setAccessible(true);
                     Object inner = RecordShape.reflect(() -> accessor.invoke(record));
-                    flatten(within(path, component.getName()), inner, values);
+                    boolean isEmbedded = component.isAnnotationPresent(Embedded.class);
+                    flatten(isEmbedded ? path : within(path, component.getName()), inner, values);
                 }
             }
             case byte[] bytes -> values.put(path, HexFormat.of().formatHex(bytes));

@@ -137,15 +137,15 @@ final class Export {
             out.writeStringField("topic_id", topicId.get().toString());
         }
         out.writeArrayFieldStart("ahead");
-        for (SlicePosition lead : part.leads()) {
+        for (SlicePosition lead : part.source().leads()) {
             out.writeStartObject();
             writePosition(lead);
             out.writeEndObject();
         }
         out.writeEndArray();
-        if (!part.readEnds().isEmpty()) {
+        if (!part.source().readEnds().isEmpty()) {
             out.writeArrayFieldStart("read_to");
-            for (LeaderEpochEnd read : part.readEnds()) {
+            for (LeaderEpochEnd read : part.source().readEnds()) {
                 out.writeStartObject();
                 out.writeNumberField("offset", read.offset());
                 out.writeNumberField("leader_epoch", read.leaderEpoch());
@@ -156,9 +156,9 @@ final class Export {
             }
             out.writeEndArray();
         }
-        if (!part.futureRecords().isEmpty()) {
+        if (!part.source().futureRecords().isEmpty()) {
             out.writeArrayFieldStart("future_records");
-            for (FutureRecord record : part.futureRecords()) {
+            for (FutureRecord record : part.source().futureRecords()) {
                 out.writeStartObject();
                 out.writeNumberField("offset", record.offset());
                 out.writeNumberField("millis", record.millis());

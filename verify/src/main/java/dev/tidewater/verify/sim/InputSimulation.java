@@ -96,7 +96,7 @@ final class InputSimulation extends Simulation {
                     input.resets().forEach(reset -> resetPartitions.add(reset.partition()));
                 }
                 case ControlEvent.Closed(Checkpoint closing)
-                when !closing.leads().isEmpty()
+                when !closing.source().leads().isEmpty()
                         && resetPartitions.contains(closing.range().partition()) ->
                     world.coverage().reached(InputSituation.RANGES_JOINED_AROUND_A_RESET);
                 default -> {}

@@ -148,7 +148,7 @@ final class SaveAndRestore {
         if (!kept.equals(complete.getLast())) {
             world.coverage().reached(SaveSituation.RESTORED_FROM_THE_STORM);
         }
-        if (kept.parts().stream().anyMatch(part -> !part.leads().isEmpty())) {
+        if (kept.parts().stream().anyMatch(part -> !part.source().leads().isEmpty())) {
             world.coverage().reached(SaveSituation.RESTORED_FROM_JOINED_RANGES);
         }
         LOG.info("the job is destroyed, all but {}", kept);

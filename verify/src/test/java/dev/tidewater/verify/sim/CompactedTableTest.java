@@ -69,7 +69,8 @@ class CompactedTableTest {
                             instanceof JournalRecord.Commit commit) {
                         commit.restatement().stream()
                                 .flatMap(restated -> restated.checkpoints().stream())
-                                .forEach(checkpoint -> times.add(checkpoint.unreadSinceMillis()));
+                                .forEach(checkpoint ->
+                                        times.add(checkpoint.source().unreadSinceMillis()));
                     }
                 });
             }

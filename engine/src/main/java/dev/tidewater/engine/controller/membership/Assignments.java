@@ -184,8 +184,9 @@ public final class Assignments {
         Stream<Checkpoint> reported = state.members().stream()
                 .flatMap(member -> roster.reportOf(member.term()).stream())
                 .flatMap(report -> report.restatement().checkpoints().stream());
-        return reported.filter(checkpoint -> !checkpoint.futureRecords().isEmpty())
-                .flatMap(checkpoint -> checkpoint.futureRecords().stream()
+        return reported.filter(
+                        checkpoint -> !checkpoint.source().futureRecords().isEmpty())
+                .flatMap(checkpoint -> checkpoint.source().futureRecords().stream()
                         .map(record -> new HeldRecord(checkpoint.range().partition(), record)))
                 .distinct()
                 .toList();

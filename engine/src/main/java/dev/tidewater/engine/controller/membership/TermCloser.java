@@ -337,12 +337,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             return;
         }
         for (JournalRecord.Section section : commit.sections()) {
-            Checkpoint checkpoint = Objects.requireNonNull(checkpoints.get(section.epoch()))
-                    .advancedTo(section.offset(), section.watermark())
-                    .withReadEnds(section.readEnds().stream())
-                    .afterSkipping(section.skippedTimers())
-                    .stoppingBefore(section.futureRecord().stream())
-                    .noting(section.notes());
+            Checkpoint checkpoint = section.applyTo(Objects.requireNonNull(checkpoints.get(section.epoch())));
             Span span = new Span(
                     commit.term(),
                     section.epoch(),

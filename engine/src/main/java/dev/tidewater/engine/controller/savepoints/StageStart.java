@@ -225,7 +225,7 @@ final class StageStart {
                                     rangeOf(partition, part.range().slice()),
                                     part.offset(),
                                     part.watermark(),
-                                    part.leads(),
+                                    part.source().leads(),
                                     part.layers(),
                                     List.of())
                             .noting(part.notes());
@@ -233,7 +233,7 @@ final class StageStart {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
                     Checkpoint resumed = lossIn(partition).isEmpty()
-                            ? placed.withUnreadSince(part.unreadSinceMillis())
+                            ? placed.withUnreadSince(part.source().unreadSinceMillis())
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
                     return resumed.withReadEnds(readEndsOf(partition)).stoppingBefore(futureRecordsOf(partition));
                 })
@@ -382,7 +382,7 @@ final class StageStart {
     /** What one range has found goes for all of its partition. */
     private Stream<FutureRecord> futureRecordsOf(int partition) {
         return mode == Mode.RESUME && partition < saved.partitions()
-                ? savepoint.partsOf(number, partition).stream().flatMap(part -> part.futureRecords().stream())
+                ? savepoint.partsOf(number, partition).stream().flatMap(part -> part.source().futureRecords().stream())
                 : Stream.empty();
     }
 

@@ -23,7 +23,8 @@ public final class SavedPositions {
                     .forEach(segment -> byHash.put(segment.slice().from(), segment));
             partitions.add(byHash);
             readEnds.add(LeaderEpochEnd.from(
-                    0, savepoint.partsOf(stage, partition).stream().flatMap(part -> part.readEnds().stream())));
+                    0,
+                    savepoint.partsOf(stage, partition).stream().flatMap(part -> part.source().readEnds().stream())));
         }
     }
 

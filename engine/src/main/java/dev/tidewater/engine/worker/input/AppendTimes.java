@@ -17,15 +17,15 @@ final class AppendTimes {
 
     AppendTimes(Checkpoint start) {
         this.start = start;
-        this.passedMillis = start.unreadSinceMillis();
+        this.passedMillis = start.source().unreadSinceMillis();
     }
 
     /** A range that has taken no row from the log can miss only the deletions of those that it takes from now on. */
     void beginIfNew(long backlogEnd, long nowMillis) {
         if (passedMillis == 0
                 && start.offset() <= backlogEnd
-                && start.readEnds().isEmpty()
-                && start.leads().isEmpty()) {
+                && start.source().readEnds().isEmpty()
+                && start.source().leads().isEmpty()) {
             passedMillis = nowMillis;
         }
     }

@@ -8,6 +8,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -131,7 +132,7 @@ public final class InputQueue {
         rule = watermarkRule.orElse(null);
         watermarkRule.ifPresent(it -> it.onStart(checkpoint));
         readOffset = checkpoint.offset();
-        readEnds = new ReadEnds(checkpoint.readEnds());
+        readEnds = new ReadEnds(checkpoint.source().readEnds());
         appendTimes = new AppendTimes(checkpoint);
         checkedVisit = 0;
         readWatermark = checkpoint.watermark();
@@ -192,7 +193,7 @@ public final class InputQueue {
         return readEnds.ends();
     }
 
-    /** For a checkpoint at a position; see {@link Checkpoint#unreadSinceMillis}. */
+    /** For a checkpoint at a position; see {@link SourcePosition#unreadSinceMillis}. */
     public long unreadSinceMillis(long position) {
         return appendTimes == null ? 0 : appendTimes.passTo(position);
     }
@@ -209,7 +210,7 @@ public final class InputQueue {
     /** Whether any of its keys has a watermark that comes from beyond this offset. In a joined range, some may be ahead of its reads. */
     public boolean hasReadPast(long offset) {
         return readOffset > offset
-                || (start != null && start.leads().stream().anyMatch(lead -> lead.offset() > offset));
+                || (start != null && start.source().leads().stream().anyMatch(lead -> lead.offset() > offset));
     }
 
     /** See {@link WatermarkRule#awaitsCommit}. */
@@ -352,7 +353,7 @@ public final class InputQueue {
     long furthestOffset() {
         long furthest = Math.max(readOffset, readEnds.furthest());
         if (start != null) {
-            for (SlicePosition lead : start.leads()) {
+            for (SlicePosition lead : start.source().leads()) {
                 furthest = Math.max(furthest, lead.offset());
             }
         }
@@ -365,7 +366,9 @@ public final class InputQueue {
     }
 
     boolean isAtStart() {
-        return start != null && readOffset == start.offset() && start.leads().isEmpty();
+        return start != null
+                && readOffset == start.offset()
+                && start.source().leads().isEmpty();
     }
 
     long queuedBytes() {
@@ -506,7 +509,7 @@ public final class InputQueue {
                 break;
             }
             if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
-                watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
+                watermarks[count] = Math.max(readWatermark, from.source().watermarkAt(offset));
                 raising.set(count, after > watermarks[count]);
                 indices[count++] = i;
             }
@@ -517,7 +520,7 @@ public final class InputQueue {
                 break;
             }
         }
-        readWatermark = Math.max(readWatermark, from.watermarkAt(untilOffset));
+        readWatermark = Math.max(readWatermark, from.source().watermarkAt(untilOffset));
         Share share = new Share(batch, indices, watermarks, count, untilOffset);
         share.raising.or(raising);
         return share;

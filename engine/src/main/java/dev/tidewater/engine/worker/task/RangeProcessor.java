@@ -167,11 +167,11 @@ public final class RangeProcessor {
         long offset = position();
         long watermark = watermark();
         List<LeaderEpochEnd> readEnds = input.readEnds();
-        boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
+        boolean firstSight = sealed.source().readEnds().isEmpty() && !readEnds.isEmpty();
         Optional<FutureRecord> future = unsealedFutureRecord();
         // Only restatements carry it. An earlier time is still true of a later offset.
         long unreadSinceMillis = input.unreadSinceMillis(offset);
-        if (sealed.unreadSinceMillis() == 0 && unreadSinceMillis != 0) {
+        if (sealed.source().unreadSinceMillis() == 0 && unreadSinceMillis != 0) {
             workshop.committer().restateSoon();
         }
         if (offset == sealed.offset()
@@ -186,13 +186,10 @@ public final class RangeProcessor {
         skippedTimers.clear();
         Checkpoint before = sealed;
         List<StateNote> notes = undeclared.drain();
-        sealed = sealed.advancedTo(offset, watermark)
-                .withReadEnds(readEnds.stream())
-                .afterSkipping(skipped)
-                .stoppingBefore(future.stream())
-                .noting(notes)
-                .withUnreadSince(unreadSinceMillis);
         byte[] groups = changes.drain();
+        JournalRecord.Section section =
+                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes);
+        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis);
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
@@ -203,12 +200,12 @@ public final class RangeProcessor {
             counted = counted.advancedTo(offset, watermark);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
-        return Optional.of(
-                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes));
+        return Optional.of(section);
     }
 
     private Optional<FutureRecord> unsealedFutureRecord() {
-        return input.futureRecord().filter(record -> !sealed.futureRecords().contains(record));
+        return input.futureRecord()
+                .filter(record -> !sealed.source().futureRecords().contains(record));
     }
 
     /** As of the last commit sealed. */

@@ -291,7 +291,7 @@ public final class RangeTask implements Participant {
     }
 
     private void begin(Checkpoint start) {
-        if (!start.leads().isEmpty()) {
+        if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
         input.start(

@@ -43,7 +43,7 @@ class CheckpointTest {
         assertThat(joined.offsetOf(999)).isEqualTo(150);
         assertThat(joined.offsetOf(1000)).isEqualTo(120);
         assertThat(joined.advancedTo(149, 0).offsetOf(999)).isEqualTo(150);
-        assertThat(joined.advancedTo(150, 0).leads()).isEmpty();
+        assertThat(joined.advancedTo(150, 0).source().leads()).isEmpty();
     }
 
     @Test
@@ -51,8 +51,8 @@ class CheckpointTest {
         Checkpoint joined =
                 Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150, 9), high.advancedTo(120, 7)));
 
-        assertThat(joined.watermarkAt(149)).isEqualTo(7);
-        assertThat(joined.watermarkAt(150)).isEqualTo(9);
+        assertThat(joined.source().watermarkAt(149)).isEqualTo(7);
+        assertThat(joined.source().watermarkAt(150)).isEqualTo(9);
         assertThat(joined.watermarkOf(999)).isEqualTo(9);
         assertThat(joined.watermarkOf(1000)).isEqualTo(7);
     }
@@ -64,10 +64,10 @@ class CheckpointTest {
                 Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.stoppingBefore(Stream.of(record)), high));
         Checkpoint split = Checkpoint.inherit(new Epoch(5), HIGH, List.of(joined));
 
-        assertThat(split.withOffsets(_ -> 120).advancedTo(130, 0).futureRecords())
+        assertThat(split.withOffsets(_ -> 120).advancedTo(130, 0).source().futureRecords())
                 .containsExactly(record);
-        assertThat(split.withOffsets(_ -> 131).futureRecords()).isEmpty();
-        assertThat(split.advancedTo(131, 0).futureRecords()).isEmpty();
+        assertThat(split.withOffsets(_ -> 131).source().futureRecords()).isEmpty();
+        assertThat(split.advancedTo(131, 0).source().futureRecords()).isEmpty();
     }
 
     @Test
@@ -83,7 +83,9 @@ class CheckpointTest {
 
         assertThat(Checkpoint.inherit(new Epoch(5), LOW, List.of(joined)).offsetOf(5))
                 .isEqualTo(150);
-        assertThat(Checkpoint.inherit(new Epoch(6), HIGH, List.of(joined)).leads())
+        assertThat(Checkpoint.inherit(new Epoch(6), HIGH, List.of(joined))
+                        .source()
+                        .leads())
                 .isEmpty();
     }
 

@@ -1,0 +1,153 @@
+package dev.tidewater.engine.storage.checkpoint;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.wire.Field;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * How far a range has come in its input partition. Its fields are stored among those of its {@link Checkpoint}, so the two
+ * share one set of numbers.
+ *
+ * @param offset the next input offset
+ * @param watermark that of the partition at that offset, as far as the range has learnt it
+ * @param leads the parts of the range that are ahead of the offset
+ * @param readEnds what its owners have seen of the partition, at or beyond the offset. There are none until something has been read
+ * @param futureRecords those that its owners have stopped before, at or beyond the offset
+ * @param unreadSinceMillis for a table, a time before which no record from the offset on was appended; or 0
+ */
+public record SourcePosition(
+        @Field(3) long offset,
+        @Field(4) long watermark,
+        @Field(5) List<SlicePosition> leads,
+        @Field(8) List<LeaderEpochEnd> readEnds,
+        @Field(31) List<FutureRecord> futureRecords,
+        @Field(value = 161, optional = true) long unreadSinceMillis) {
+    /** At offsets that nobody has read up to. */
+    public static SourcePosition at(long offset, long watermark, List<SlicePosition> leads) {
+        return new SourcePosition(offset, watermark, leads, List.of(), List.of(), 0);
+    }
+
+    /** Where the keys of a slice go on, given the closing checkpoints of the epochs that together held them. */
+    static SourcePosition inherit(Slice bounds, List<Checkpoint> predecessors) {
+        List<SourcePosition> parts =
+                predecessors.stream().map(Checkpoint::source).toList();
+        long offset = parts.stream().mapToLong(SourcePosition::offset).min().orElseThrow();
+        long watermark = parts.stream()
+                .filter(part -> part.offset == offset)
+                .mapToLong(SourcePosition::watermark)
+                .max()
+                .orElseThrow();
+        List<SlicePosition> leads = new ArrayList<>();
+        for (Checkpoint part : predecessors.stream()
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList()) {
+            Stream.concat(
+                            Stream.of(new SlicePosition(part.range().slice(), part.offset(), part.watermark())),
+                            part.source().leads.stream())
+                    .filter(lead -> lead.offset() > offset && lead.slice().overlaps(bounds))
+                    .forEach(lead -> leads.add(
+                            new SlicePosition(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
+        }
+        return at(offset, watermark, leads)
+                .withReadEnds(parts.stream().flatMap(part -> part.readEnds.stream()))
+                .stoppingBefore(parts.stream().flatMap(part -> part.futureRecords.stream()))
+                .withUnreadSince(parts.stream()
+                        .mapToLong(SourcePosition::unreadSinceMillis)
+                        .min()
+                        .orElseThrow());
+    }
+
+    SourcePosition advancedTo(long newOffset, long newWatermark) {
+        return new SourcePosition(
+                newOffset,
+                newWatermark,
+                leads.stream().filter(lead -> lead.offset() > newOffset).toList(),
+                LeaderEpochEnd.from(newOffset, readEnds.stream()),
+                notBefore(newOffset, futureRecords.stream()),
+                unreadSinceMillis);
+    }
+
+    SourcePosition withReadEnds(Stream<LeaderEpochEnd> ends) {
+        return new SourcePosition(
+                offset, watermark, leads, LeaderEpochEnd.from(offset, ends), futureRecords, unreadSinceMillis);
+    }
+
+    SourcePosition stoppingBefore(Stream<FutureRecord> records) {
+        List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
+        return new SourcePosition(offset, watermark, leads, readEnds, all, unreadSinceMillis);
+    }
+
+    SourcePosition withUnreadSince(long millis) {
+        return new SourcePosition(offset, watermark, leads, readEnds, futureRecords, millis);
+    }
+
+    List<SlicePosition> segmentsOf(Slice slice) {
+        TreeSet<Integer> bounds = new TreeSet<>(List.of(slice.from(), slice.until()));
+        leads.forEach(
+                lead -> bounds.addAll(List.of(lead.slice().from(), lead.slice().until())));
+        return bounds.headSet(slice.until()).stream()
+                .map(from -> new SlicePosition(
+                        new Slice(from, Objects.requireNonNull(bounds.higher(from))),
+                        offsetOf(from),
+                        watermarkOf(from)))
+                .toList();
+    }
+
+    SourcePosition withOffsets(Slice slice, LongUnaryOperator change) {
+        List<SlicePosition> moved = segmentsOf(slice).stream()
+                .map(segment ->
+                        new SlicePosition(segment.slice(), change.applyAsLong(segment.offset()), segment.watermark()))
+                .toList();
+        long lowest = moved.stream().mapToLong(SlicePosition::offset).min().orElseThrow();
+        long highestThere = moved.stream()
+                .filter(segment -> segment.offset() == lowest)
+                .mapToLong(SlicePosition::watermark)
+                .max()
+                .orElseThrow();
+        List<SlicePosition> ahead =
+                moved.stream().filter(segment -> segment.offset() > lowest).toList();
+        return at(lowest, highestThere, ahead)
+                .stoppingBefore(futureRecords.stream())
+                .withUnreadSince(unreadSinceMillis);
+    }
+
+    long offsetOf(int hash) {
+        long next = offset;
+        for (SlicePosition lead : leads) {
+            if (lead.slice().contains(hash)) {
+                next = Math.max(next, lead.offset());
+            }
+        }
+        return next;
+    }
+
+    /** The least that the range's watermark is once it has come to an offset. */
+    public long watermarkAt(long laterOffset) {
+        return highestWatermark(lead -> lead.offset() <= laterOffset);
+    }
+
+    long watermarkOf(int hash) {
+        return highestWatermark(lead -> lead.slice().contains(hash));
+    }
+
+    private long highestWatermark(Predicate<SlicePosition> counts) {
+        long highest = watermark;
+        for (SlicePosition lead : leads) {
+            if (counts.test(lead)) {
+                highest = Math.max(highest, lead.watermark());
+            }
+        }
+        return highest;
+    }
+
+    private static List<FutureRecord> notBefore(long offset, Stream<FutureRecord> records) {
+        return records.filter(record -> record.offset() >= offset).distinct().toList();
+    }
+}
