@@ -1,9 +1,11 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Embedded;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
@@ -70,19 +72,26 @@ public record JobStatus(
     }
 
     /**
-     * @param firstPartition the number that the job gives to partition 0 of the topic
      * @param senders the stages that write the topic, if it is internal
      */
     public record Stage(
             @Field(1) String name,
             @Field(2) String topic,
-            @Field(3) int firstPartition,
-            @Field(4) int partitions,
+            @Embedded StageIds ids,
             @Field(5) boolean eventTime,
             @Field(6) List<String> senders) {
 
         public boolean has(Range range) {
-            return range.partition() >= firstPartition && range.partition() < firstPartition + partitions;
+            return indexOf(range) >= 0;
+        }
+
+        /** The number that Kafka gives to the range's partition. */
+        public int indexOf(Range range) {
+            return ids.indexOf(range.partition());
+        }
+
+        public int partitions() {
+            return ids.partitions();
         }
     }
 

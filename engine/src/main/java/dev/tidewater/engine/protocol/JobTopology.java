@@ -2,12 +2,14 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.wire.Derived;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * What is fixed when a job is created. The job numbers the partitions of all its stages' inputs one after another, and a
- * range's partition is such a number.
+ * What is fixed when a job is created. A partition here is an id, as in {@link PartitionIds}.
  *
  * @param instance starts the name of each of its runs
  * @param inputs one for each stage
@@ -31,7 +32,12 @@ public record JobTopology(
         @Field(2) List<Input> inputs,
         @Field(3) List<Topic> outputs,
         @Field(value = 33, optional = true) int producerTag,
-        @Field(value = 4, optional = true) int featureLevel) {
+        @Field(value = 4, optional = true) int featureLevel,
+        @Derived PartitionIds ids) {
+    public JobTopology(String instance, List<Input> inputs, List<Topic> outputs, int producerTag, int featureLevel) {
+        this(instance, inputs, outputs, producerTag, featureLevel, idsOf(inputs));
+    }
+
     public JobTopology(String instance, List<Input> inputs, List<Topic> outputs) {
         this(instance, inputs, outputs, ProducerTags.NONE, Feature.LATEST_LEVEL);
     }
@@ -68,21 +74,34 @@ public record JobTopology(
      * What a stage reads.
      *
      * @param timers whether its ranges are cut only between grains, so that it can have timers
+     * @param appendedIds those of the partitions that it has gained since the job was created
      */
     public record Input(
             @Field(1) String stage,
             @Field(2) String topic,
             @Field(3) int partitions,
             @Field(4) boolean timers,
-            @Field(5) InputState state) {
+            @Field(5) InputState state,
+            @Field(210) List<Integer> appendedIds) {
+        /** Of a new job. */
+        public Input(String stage, String topic, int partitions, boolean timers, InputState state) {
+            this(stage, topic, partitions, timers, state, List.of());
+        }
+
         /** On whichever topic has the name. */
         public Input(String stage, String topic, int partitions, boolean timers) {
             this(stage, topic, partitions, timers, InputState.of(TopicId.UNKNOWN));
         }
 
         public Input with(InputState newState) {
-            return new Input(stage, topic, partitions, timers, newState);
+            return new Input(stage, topic, partitions, timers, newState, appendedIds);
         }
+    }
+
+    private static PartitionIds idsOf(List<Input> inputs) {
+        return new PartitionIds(
+                inputs.stream().map(Input::partitions).toList(),
+                inputs.stream().map(Input::appendedIds).toList());
     }
 
     /** The stage that a read goes to: the first that has a view. */
@@ -162,27 +181,21 @@ public record JobTopology(
 
     /** Of all stages together. */
     public int inputPartitions() {
-        return firstPartitionOf(inputs.size());
+        return ids.count();
     }
 
-    public int firstPartitionOf(int stage) {
-        int first = 0;
-        for (int i = 0; i < stage; i++) {
-            first += inputs.get(i).partitions();
-        }
-        return first;
+    /** The id of the partition that has this number in the stage's topic. */
+    public int partitionOf(int stage, int index) {
+        return ids.idOf(stage, index);
     }
 
+    /** In the order of their numbers in Kafka. They need not be consecutive. */
     public IntStream partitionsOf(int stage) {
-        return IntStream.range(firstPartitionOf(stage), firstPartitionOf(stage + 1));
+        return ids.ofStage(stage).all();
     }
 
     public int stageOf(int partition) {
-        int stage = 0;
-        while (partition >= firstPartitionOf(stage + 1)) {
-            stage++;
-        }
-        return stage;
+        return ids.stageOf(partition);
     }
 
     /** Whether its stage may not process anything yet. */
@@ -206,6 +219,6 @@ public record JobTopology(
     /** The partition as Kafka knows it. */
     public Partition locate(int partition) {
         int stage = stageOf(partition);
-        return new Partition(inputs.get(stage).topic(), partition - firstPartitionOf(stage));
+        return new Partition(inputs.get(stage).topic(), ids.indexOf(partition));
     }
 }

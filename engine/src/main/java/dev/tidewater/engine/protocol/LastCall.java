@@ -26,9 +26,7 @@ public record LastCall(
         @Field(value = 63, optional = true) boolean exhausted) {
     /** Empty if it was another job's. */
     public Optional<CallSite> siteIn(JobTopology layout) {
-        if (instanceHash != layout.instance().hashCode()
-                || partition < 0
-                || partition >= layout.firstPartitionOf(layout.inputs().size())) {
+        if (instanceHash != layout.instance().hashCode() || partition < 0 || partition >= layout.inputPartitions()) {
             return Optional.empty();
         }
         String stage = layout.inputs().get(layout.stageOf(partition)).stage();

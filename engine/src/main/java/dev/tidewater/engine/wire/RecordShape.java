@@ -67,7 +67,7 @@ final class RecordShape {
      */
     private static Function<Object[], Object> addSlots(Class<?> type, UnaryOperator<Object> path, List<Slot> slots) {
         List<Function<Object[], Object>> arguments = new ArrayList<>();
-        for (RecordComponent component : type.getRecordComponents()) {
+        for (RecordComponent component : storedComponentsOf(type)) {
             Method accessor = accessorOf(component);
             UnaryOperator<Object> getter = outermost -> reflect(() -> accessor.invoke(path.apply(outermost)));
             if (!component.isAnnotationPresent(Embedded.class)) {
@@ -195,6 +195,12 @@ final class RecordShape {
         return new Slot(field.value(), position, component.getName(), getter, Shape.of(type), isWrapped, ifAbsent);
     }
 
+    static RecordComponent[] storedComponentsOf(Class<?> type) {
+        return Stream.of(type.getRecordComponents())
+                .filter(component -> !component.isAnnotationPresent(Derived.class))
+                .toArray(RecordComponent[]::new);
+    }
+
     private static Method accessorOf(RecordComponent component) {
         Method accessor = component.getAccessor();
         accessor.setAccessible(true);
@@ -202,7 +208,7 @@ final class RecordShape {
     }
 
     private static Constructor<?> constructorOf(Class<?> type) {
-        Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(Stream.of(type.getRecordComponents())
+        Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(Stream.of(storedComponentsOf(type))
                 .map(RecordComponent::getType)
                 .toArray(Class<?>[]::new)));
         constructor.setAccessible(true);

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -52,8 +54,7 @@ final class SavepointHandler {
 
     private Optional<Stop> stop = Optional.empty();
 
-    /** The partitions below this one are those of the stages that have been stopped. */
-    private int firstRunningPartition;
+    private IntPredicate isOfStoppedStage = _ -> false;
 
     SavepointHandler(TaskContext workshop, Map<Epoch, RangeTask> ranges) {
         this.workshop = workshop;
@@ -62,8 +63,9 @@ final class SavepointHandler {
 
     void update(Message.Assignment assignment) {
         stop = assignment.stop();
-        firstRunningPartition =
-                assignment.layout().firstPartitionOf(stop.map(Stop::stages).orElse(0));
+        int stoppedStages = stop.map(Stop::stages).orElse(0);
+        PartitionIds ids = assignment.layout().ids();
+        isOfStoppedStage = partition -> ids.stageOf(partition) < stoppedStages;
     }
 
     void serve(Request.Cut request, Consumer<Response> reply) {
@@ -113,7 +115,7 @@ final class SavepointHandler {
     }
 
     private boolean isStopped(RangeTask range) {
-        return range.range().partition() < firstRunningPartition;
+        return isOfStoppedStage.test(range.range().partition());
     }
 
     private boolean isToldOf(Stop wanted) {

@@ -4,6 +4,7 @@ import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.wire.Derived;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -47,7 +48,9 @@ public final class Specimens {
     }
 
     private Object recordOf(Class<?> type) {
-        RecordComponent[] components = type.getRecordComponents();
+        RecordComponent[] components = Stream.of(type.getRecordComponents())
+                .filter(component -> !component.isAnnotationPresent(Derived.class))
+                .toArray(RecordComponent[]::new);
         Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
         for (int refusals = 0; ; refusals++) {
             try {

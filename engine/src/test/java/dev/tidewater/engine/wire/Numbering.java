@@ -98,7 +98,7 @@ final class Numbering {
 
     /** A record's components, with those of an {@link Embedded} record in its place. */
     static Stream<RecordComponent> fieldsOf(Class<?> record) {
-        return Stream.of(record.getRecordComponents())
+        return Stream.of(RecordShape.storedComponentsOf(record))
                 .flatMap(it -> it.isAnnotationPresent(Embedded.class) ? fieldsOf(it.getType()) : Stream.of(it));
     }
 

@@ -32,7 +32,7 @@ final class Samples {
     }
 
     private Object recordOf(Class<?> type, boolean filled) {
-        RecordComponent[] components = type.getRecordComponents();
+        RecordComponent[] components = RecordShape.storedComponentsOf(type);
         Constructor<?> constructor = RecordShape.reflect(() -> type.getDeclaredConstructor(
                 Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new)));
         constructor.setAccessible(true);
@@ -80,7 +80,7 @@ final class Samples {
                 if (record.getClass().isAnnotationPresent(Case.class)) {
                     values.put(within(path, "case"), record.getClass().getSimpleName());
                 }
-                for (RecordComponent component : record.getClass().getRecordComponents()) {
+                for (RecordComponent component : RecordShape.storedComponentsOf(record.getClass())) {
                     Method accessor = component.getAccessor();
                     accessor.setAccessible(true);
                     Object inner = RecordShape.reflect(() -> accessor.invoke(record));

@@ -9,9 +9,12 @@ import dev.tidewater.node.document.StageProgress;
 import dev.tidewater.node.document.Status;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
 final class StatusReport {
@@ -102,15 +105,31 @@ final class StatusReport {
                 || status.stages().getFirst().waitsFor().isPresent();
     }
 
+    /** For example {@code p0-p3,p9}. */
+    private static String partitionsOf(StageProgress stage, Status status) {
+        BitSet ids = new BitSet();
+        Stream.concat(
+                        status.workersAndSpares().stream().flatMap(worker -> worker.ranges().stream()),
+                        status.unowned().stream())
+                .filter(range -> range.stage().equals(stage.name()))
+                .forEach(range -> ids.set(range.partition()));
+        StringJoiner text = new StringJoiner(",");
+        for (int first = ids.nextSetBit(0); first >= 0; first = ids.nextSetBit(ids.nextClearBit(first))) {
+            int last = ids.nextClearBit(first) - 1;
+            text.add("p" + first + (last == first ? "" : "-p" + last));
+        }
+        return text.toString();
+    }
+
     private static Table stages(Status status) {
         Table table =
                 new Table(5, "STAGE", "TOPIC", "RANGES", "WATERMARK", "WAITS FOR", "BEHIND", "LATE", "EVENTS/S", "LAG");
         for (StageProgress stage : status.stages()) {
-            int last = stage.firstPartition() + stage.partitions() - 1;
+
             table.add(
                     stage.name(),
                     stage.topic(),
-                    "p" + stage.firstPartition() + (stage.partitions() == 1 ? "" : "-p" + last),
+                    partitionsOf(stage, status),
                     stage.waitsFor().isEmpty()
                             ? "-"
                             : stage.watermark().map(StatusReport::time).orElse("none yet"),

@@ -67,7 +67,7 @@ public record StageProgress(
         return new StageProgress(
                 stage.name(),
                 stage.topic(),
-                stage.firstPartition(),
+                stage.ids().idOf(0),
                 stage.partitions(),
                 ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
                 RangeStatus.lagOf(ranges),
@@ -80,7 +80,7 @@ public record StageProgress(
     /** A range is to blame only if its senders are ahead of it and it has not done all that they gave it. */
     private static Optional<Laggard> laggard(JobStatus.Stage stage, RangeStatus range, List<StageProgress> senders) {
         boolean isBusy = range.lag() > 0 || range.problem().isPresent() || range.phase() == RangeStatus.Phase.WAITING;
-        int partition = range.range().partition() - stage.firstPartition();
+        int partition = stage.indexOf(range.range());
         return senders.stream()
                 .min(Comparator.comparingLong(StageProgress::time))
                 .filter(slowest -> !isBusy || slowest.time() <= timeOf(range))

@@ -175,7 +175,7 @@ public record Status(
                     status.range().toString(),
                     status.range().partition(),
                     stage.name(),
-                    status.range().partition() - stage.firstPartition(),
+                    stage.indexOf(status.range()),
                     status.range().slice().from(),
                     status.range().slice().until(),
                     status.epoch().number(),

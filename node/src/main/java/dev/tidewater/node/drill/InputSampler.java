@@ -62,10 +62,7 @@ public final class InputSampler implements Supplier<InputSample> {
             }
             Map<Integer, Long> committed = ranges.stream()
                     .filter(range -> stage.has(range.range()))
-                    .collect(Collectors.toMap(
-                            range -> range.range().partition() - stage.firstPartition(),
-                            RangeStatus::offset,
-                            Math::min));
+                    .collect(Collectors.toMap(range -> stage.indexOf(range.range()), RangeStatus::offset, Math::min));
             committed.values().removeIf(offset -> offset <= 0);
             position += committed.values().stream().mapToLong(Long::longValue).sum();
             List<Integer> indexes = new ArrayList<>(committed.keySet());

@@ -82,7 +82,7 @@ final class SampleFeed {
         Map<Partition, Long> slowest = new HashMap<>();
         for (JobStatus.Stage stage : status.stages()) {
             for (int i = 0; i < stage.partitions(); i++) {
-                long offset = processed.getOrDefault(stage.firstPartition() + i, 0L);
+                long offset = processed.getOrDefault(stage.ids().idOf(i), 0L);
                 slowest.merge(new Partition(stage.topic(), i), offset, Math::min);
             }
         }

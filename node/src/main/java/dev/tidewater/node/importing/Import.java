@@ -3,6 +3,7 @@ package dev.tidewater.node.importing;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Disk;
@@ -90,15 +91,12 @@ public final class Import {
 
     private Import(Plan plan, Disk scratch, ObjectStore store) {
         this.plan = plan;
-        int all = 0;
+        PartitionIds ids = PartitionIds.consecutive(plan.partitions());
         for (int number = 0; number < plan.partitions().size(); number++) {
             Stage<?, ?> stage = plan.job().stages().get(number);
-            stages.put(
-                    stage.name(),
-                    new StageLayout(plan.job(), stage, all, plan.partitions().get(number)));
-            all += plan.partitions().get(number);
+            stages.put(stage.name(), new StageLayout(plan.job(), stage, ids.ofStage(number)));
         }
-        int count = Math.min(plan.threads(), Math.ceilDiv(all, plan.shards()));
+        int count = Math.min(plan.threads(), Math.ceilDiv(ids.count(), plan.shards()));
         int bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, plan.bufferBytes() / count);
         AtomicLong lastRun = new AtomicLong();
         Supplier<String> names = () -> new SstName(plan.id().instance(), attempt, lastRun.incrementAndGet()).toString();
@@ -202,7 +200,7 @@ public final class Import {
         Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
         for (StageLayout stage : stages.values()) {
             for (int own = 0; own < stage.partitions(); own++) {
-                int partition = stage.firstPartition() + own;
+                int partition = stage.idOf(own);
                 if (has(partition)) {
                     List<Checkpoint> empty = start.partsOf(stage, own);
                     PartitionWriter writer = writers.get(laneOf(partition));
@@ -217,7 +215,7 @@ public final class Import {
             List<StateNote> notes = notesOfRawState(stage, start);
             for (int own = 0; own < stage.partitions(); own++) {
                 parts.computeIfPresent(
-                        stage.firstPartition() + own,
+                        stage.idOf(own),
                         (_, filled) ->
                                 filled.stream().map(part -> part.noting(notes)).toList());
             }

@@ -13,6 +13,7 @@ import dev.tidewater.api.StoredState;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.storage.cell.CellNames;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -62,15 +63,13 @@ public final class StageLayout {
     private final Set<String> withKeptBytes = new ConcurrentSkipListSet<>();
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
-    private final int firstPartition;
-    private final int partitions;
+    private final StageIds ids;
     private final Map<String, State> states = new LinkedHashMap<>();
 
-    StageLayout(Job job, Stage<?, ?> stage, int firstPartition, int partitions) {
+    StageLayout(Job job, Stage<?, ?> stage, StageIds ids) {
         this.stage = stage;
         this.hasEventTime = job.hasEventTime(stage);
-        this.firstPartition = firstPartition;
-        this.partitions = partitions;
+        this.ids = ids;
         Map<String, StoredExpiry> expiring = StoredExpiry.of(stage);
         StoredState.of(stage).forEach((name, stored) -> {
             Optional<StoredExpiry> expiry = Optional.ofNullable(expiring.get(name));
@@ -88,12 +87,12 @@ public final class StageLayout {
     }
 
     public int partitions() {
-        return partitions;
+        return ids.partitions();
     }
 
     /** Among the partitions of all stages. */
-    public int firstPartition() {
-        return firstPartition;
+    public int idOf(int index) {
+        return ids.idOf(index);
     }
 
     /** Among the partitions of all stages. */
@@ -101,7 +100,7 @@ public final class StageLayout {
         if (stage.partitioner() == Partitioner.NONE) {
             throw new IllegalArgumentException("stage " + stage.name() + " has no keys, so it can have no state");
         }
-        return firstPartition + Keys.partition(stage.partitioner(), key, 0, key.length, partitions);
+        return idOf(Keys.partition(stage.partitioner(), key, 0, key.length, partitions()));
     }
 
     public boolean declares(String name) {

@@ -90,7 +90,7 @@ public interface StartPositions {
             long offset = layout.stage().isInternal()
                     ? 0
                     : offsets.getOrDefault(layout.stage().input(), Map.of()).getOrDefault(partition, 0L);
-            Checkpoint empty = Checkpoint.empty(new Epoch(0), Range.whole(layout.firstPartition() + partition), offset);
+            Checkpoint empty = Checkpoint.empty(new Epoch(0), Range.whole(layout.idOf(partition)), offset);
             return List.of(layout.hasEventTime() ? empty.advancedTo(offset, watermark) : empty);
         }
     }

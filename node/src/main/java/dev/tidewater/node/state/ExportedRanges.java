@@ -56,7 +56,7 @@ final class ExportedRanges implements StartPositions {
         if (leads.stream().anyMatch(lead -> !whole.slice().covers(lead.slice()) || lead.offset() <= whole.offset())) {
             throw new IllegalArgumentException("what is ahead must lie within its range, and have a higher offset");
         }
-        Range range = new Range(stage.firstPartition() + (int) partition, whole.slice());
+        Range range = new Range(stage.idOf((int) partition), whole.slice());
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
                         .withReadEnds(readEndsOf(line))
@@ -76,7 +76,7 @@ final class ExportedRanges implements StartPositions {
 
     @Override
     public synchronized List<Checkpoint> partsOf(StageLayout stage, int partition) {
-        List<Checkpoint> own = parts.getOrDefault(stage.firstPartition() + partition, List.of()).stream()
+        List<Checkpoint> own = parts.getOrDefault(stage.idOf(partition), List.of()).stream()
                 .sorted(Comparator.comparing(Checkpoint::range))
                 .toList();
         int covered = 0;

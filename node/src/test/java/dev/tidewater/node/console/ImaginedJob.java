@@ -2,6 +2,7 @@ package dev.tidewater.node.console;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Counters;
@@ -108,7 +109,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
         return new JobStatus(
                 "imagined",
                 new Address("host:0"),
-                List.of(new JobStatus.Stage("in", "in", 0, workers * rangesEach, trouble.isPresent(), List.of())),
+                List.of(new JobStatus.Stage(
+                        "in", "in", new StageIds(0, workers * rangesEach, List.of()), trouble.isPresent(), List.of())),
                 workers,
                 new JobStatus.Capacity("by hand", workers, Optional.empty()),
                 true,

@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Counters;
@@ -55,7 +56,7 @@ class HealthTest {
         return Health.of(new JobStatus(
                 "job",
                 address,
-                List.of(new JobStatus.Stage("in", "in", 0, 1, false, List.of())),
+                List.of(new JobStatus.Stage("in", "in", new StageIds(0, 1, List.of()), false, List.of())),
                 1,
                 new JobStatus.Capacity("manual", 1, Optional.empty()),
                 true,

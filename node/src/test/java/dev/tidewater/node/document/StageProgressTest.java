@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Counters;
@@ -20,10 +21,10 @@ class StageProgressTest {
     private static final long NONE = -1;
     private static final long NOW = 100;
     private static final List<JobStatus.Stage> STAGES = List.of(
-            new JobStatus.Stage("orders", "orders", 0, 1, true, List.of()),
-            new JobStatus.Stage("rates", "rates", 1, 2, true, List.of()),
-            new JobStatus.Stage("join", "t.join", 3, 1, true, List.of("orders", "rates")),
-            new JobStatus.Stage("sum", "t.sum", 4, 1, true, List.of("join")));
+            new JobStatus.Stage("orders", "orders", new StageIds(0, 1, List.of()), true, List.of()),
+            new JobStatus.Stage("rates", "rates", new StageIds(1, 2, List.of()), true, List.of()),
+            new JobStatus.Stage("join", "t.join", new StageIds(3, 1, List.of()), true, List.of("orders", "rates")),
+            new JobStatus.Stage("sum", "t.sum", new StageIds(4, 1, List.of()), true, List.of("join")));
 
     @Test
     void aPartitionThatHasHadNoRecordIsBlamedTwoStagesLater() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
@@ -42,7 +43,7 @@ class InputSamplerTest {
         return new JobStatus(
                 "job",
                 new Address("controller:1"),
-                List.of(new JobStatus.Stage("clicks", "clicks", 0, 1, false, List.of())),
+                List.of(new JobStatus.Stage("clicks", "clicks", new StageIds(0, 1, List.of()), false, List.of())),
                 1,
                 new JobStatus.Capacity("", 1, Optional.empty()),
                 false,

@@ -86,7 +86,7 @@ public final class Assignments {
                     .equals(state.layout().inputs().get(stage).state().lateEnds()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
-                        .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));
+                        .forEach(partition -> changed(Range.whole(state.layout().partitionOf(stage, partition))));
             case ControlEvent.Created _,
                     ControlEvent.Restored _,
                     ControlEvent.OutputAdded _,

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.controller.placement;
 
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.StageIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,12 +20,11 @@ public final class Interleaving {
     private final int[] partitionsByTurn;
     private final int[] turnsByPartition;
 
-    /** @param partitionCounts of each stage */
-    public Interleaving(List<Integer> partitionCounts) {
+    public Interleaving(PartitionIds ids) {
         List<Turn> turns = new ArrayList<>();
-        for (int count : partitionCounts) {
-            for (int index = 0; index < count; index++) {
-                turns.add(new Turn(turns.size(), (index + 0.5) / count));
+        for (StageIds stage : ids.stages()) {
+            for (int index = 0; index < stage.partitions(); index++) {
+                turns.add(new Turn(stage.idOf(index), (index + 0.5) / stage.partitions()));
             }
         }
         turns.sort(Comparator.comparingDouble(Turn::progress));

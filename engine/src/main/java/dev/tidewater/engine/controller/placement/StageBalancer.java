@@ -1,9 +1,13 @@
 package dev.tidewater.engine.controller.placement;
 
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Balances each stage by itself, so that every worker has its share of each, whatever one stage's events cost beside another's.
@@ -22,41 +26,39 @@ public final class StageBalancer {
      * As {@link Planner#balance}.
      *
      * @param holdings sorted by range
-     * @param partitionCounts of each stage
      */
-    public static List<Placement> balance(List<Holding> holdings, List<Term> workers, List<Integer> partitionCounts) {
-        if (partitionCounts.size() > 1 && partitionCounts.stream().allMatch(count -> count >= workers.size())) {
-            List<Placement> layout = stageByStage(holdings, workers, partitionCounts);
+    public static List<Placement> balance(List<Holding> holdings, List<Term> workers, PartitionIds ids) {
+        if (ids.stages().size() > 1 && ids.stages().stream().allMatch(stage -> stage.partitions() >= workers.size())) {
+            List<Placement> layout = stageByStage(holdings, workers, ids);
             Profile load = Weights.ofLoad(holdings, Weights.ofSize(holdings), workers.size());
             if (Shares.of(layout, workers, load).beyond(0, MAX_SHARE) == 0) {
                 return layout;
             }
         }
-        return new Interleaving(partitionCounts).plan(holdings, all -> Planner.balance(all, workers));
+        return new Interleaving(ids).plan(holdings, all -> Planner.balance(all, workers));
     }
 
-    private static List<Placement> stageByStage(List<Holding> holdings, List<Term> workers, List<Integer> counts) {
+    private static List<Placement> stageByStage(List<Holding> holdings, List<Term> workers, PartitionIds ids) {
         List<Placement> layout = new ArrayList<>();
-        int first = 0;
-        for (int count : counts) {
-            for (Placement placement : Planner.balance(stageOf(holdings, first, count), workers)) {
-                layout.add(new Placement(shifted(placement.range(), first), placement.owner()));
+        for (StageIds stage : ids.stages()) {
+            for (Placement placement : Planner.balance(stageOf(holdings, stage), workers)) {
+                layout.add(new Placement(renumber(placement.range(), stage::idOf), placement.owner()));
             }
-            first += count;
         }
+        layout.sort(Comparator.comparing(Placement::range));
         return layout;
     }
 
     /** With its partitions numbered from 0. */
-    private static List<Holding> stageOf(List<Holding> holdings, int first, int count) {
+    private static List<Holding> stageOf(List<Holding> holdings, StageIds stage) {
         return holdings.stream()
-                .filter(each ->
-                        each.range().partition() >= first && each.range().partition() < first + count)
-                .map(each -> new Holding(shifted(each.range(), -first), each.owner(), each.load(), each.bytes()))
+                .filter(each -> stage.indexOf(each.range().partition()) >= 0)
+                .map(each ->
+                        new Holding(renumber(each.range(), stage::indexOf), each.owner(), each.load(), each.bytes()))
                 .toList();
     }
 
-    private static Range shifted(Range range, int partitions) {
-        return new Range(range.partition() + partitions, range.slice());
+    private static Range renumber(Range range, IntUnaryOperator numbers) {
+        return new Range(numbers.applyAsInt(range.partition()), range.slice());
     }
 }

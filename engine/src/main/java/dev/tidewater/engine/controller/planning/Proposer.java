@@ -13,7 +13,6 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
-import dev.tidewater.engine.protocol.JobTopology;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +76,7 @@ final class Proposer {
 
     /** Of the available workers that are not staying anyway, only those that get ranges become active. */
     Proposal.Change failover(List<Term> staying, List<Term> available) {
-        List<Placement> layout = grained(new Interleaving(partitionCounts())
+        List<Placement> layout = grained(new Interleaving(state.layout().ids())
                 .plan(holdings.current(), current -> Planner.rehome(current, available)));
         Set<Term> used = new HashSet<>(staying);
         layout.forEach(placement -> used.add(placement.owner()));
@@ -183,13 +182,8 @@ final class Proposer {
         }
         return workers.isEmpty()
                 ? List.of()
-                : grained(StageBalancer.balance(holdings.current(), workers, partitionCounts()));
-    }
-
-    private List<Integer> partitionCounts() {
-        return state.layout().inputs().stream()
-                .map(JobTopology.Input::partitions)
-                .toList();
+                : grained(StageBalancer.balance(
+                        holdings.current(), workers, state.layout().ids()));
     }
 
     private List<Placement> grained(List<Placement> layout) {

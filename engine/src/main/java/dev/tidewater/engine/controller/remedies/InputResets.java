@@ -123,6 +123,6 @@ final class InputResets {
     }
 
     private Range whole(int stage, int partition) {
-        return Range.whole(state.layout().firstPartitionOf(stage) + partition);
+        return Range.whole(state.layout().partitionOf(stage, partition));
     }
 }

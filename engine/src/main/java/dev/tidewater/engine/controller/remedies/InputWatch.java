@@ -88,7 +88,7 @@ final class InputWatch {
         Map<InputState.Position, Long> earliest = new LinkedHashMap<>();
         questions = overtaken.size();
         for (InputState.Position start : overtaken) {
-            Partition source = state.layout().source(state.layout().firstPartitionOf(stage) + start.partition());
+            Partition source = state.layout().source(state.layout().partitionOf(stage, start.partition()));
             context.ports().log().extent(source, result -> {
                 if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
                     earliest.put(start, extent.start());

@@ -50,7 +50,7 @@ final class Sites {
                             && index >= 0
                             && index < input.partitions();
                 })
-                .map(stage -> layout.firstPartitionOf(stage) + index)
+                .map(stage -> layout.partitionOf(stage, index))
                 .findFirst();
     }
 }

@@ -151,7 +151,7 @@ final class PartCopier {
                 saving.startedMillis(),
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
-                saving.parts(),
+                Savepoint.renumber(saving.parts(), state.layout().ids()),
                 Optional.of(new Savepoint.Publisher(
                         outputs(), stops, state.stopAt(id).map(Stop::outputs).orElse(List.of()), outputSizes())),
                 state.hungCalls().stream()

@@ -129,7 +129,7 @@ public final class Restoration {
         for (Savepoint.Timeless record : savepoint.timeless()) {
             int stage = stages.indexOf(record.stage());
             if (modes.get(stage) == StageStart.Mode.RESUME) {
-                Partition partition = layout.locate(layout.firstPartitionOf(stage) + record.partition());
+                Partition partition = layout.locate(layout.partitionOf(stage, record.partition()));
                 CallSite site = CallSite.ofRecord(record.stage(), partition, record.offset());
                 context.decisions().decide(new ControlEvent.CallHung(HungCall.timeless(site)));
             }

@@ -115,7 +115,7 @@ final class StageStart {
     }
 
     Partition sourceOf(int partition) {
-        return layout.source(layout.firstPartitionOf(number) + partition);
+        return layout.source(layout.partitionOf(number, partition));
     }
 
     boolean isRepartitioned() {
@@ -398,6 +398,6 @@ final class StageStart {
     }
 
     private Range rangeOf(int partition, Slice slice) {
-        return new Range(layout.firstPartitionOf(number) + partition, slice);
+        return new Range(layout.partitionOf(number, partition), slice);
     }
 }

@@ -112,7 +112,7 @@ final class Starts {
             } else {
                 mode = StageStart.Mode.RESUME;
             }
-            List<Log.Extent> own = extents.subList(layout.firstPartitionOf(i), layout.firstPartitionOf(i + 1));
+            List<Log.Extent> own = layout.partitionsOf(i).mapToObj(extents::get).toList();
             starts.stages.add(new StageStart(savepoint, i, stages.get(i), layout, mode, own));
         }
         Runnable place = () -> starts.checkRuns(() -> starts.place(0));

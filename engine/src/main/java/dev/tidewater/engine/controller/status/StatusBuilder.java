@@ -122,8 +122,7 @@ public final class StatusBuilder {
         if (partitioner == Partitioner.NONE) {
             return new Response.Declined("the stage is not keyed, so it answers no reads");
         }
-        int partition =
-                state.layout().firstPartitionOf(stage) + Keys.partition(partitioner, key, 0, key.length, partitions);
+        int partition = state.layout().partitionOf(stage, Keys.partition(partitioner, key, 0, key.length, partitions));
         List<Grant.Source> owners = state.overlapping(Range.whole(partition))
                 .filter(tenure -> tenure.isCurrent() && roster.isAlive(tenure.owner()))
                 .map(tenure -> new Grant.Source(
@@ -193,8 +192,7 @@ public final class StatusBuilder {
         return new JobStatus.Stage(
                 input.stage(),
                 input.topic(),
-                state.layout().firstPartitionOf(number),
-                input.partitions(),
+                state.layout().ids().ofStage(number),
                 job.hasEventTime(stage),
                 job.sendersTo(stage).stream().map(Stage::name).toList());
     }

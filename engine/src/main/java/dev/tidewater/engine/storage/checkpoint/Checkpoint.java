@@ -131,6 +131,11 @@ public record Checkpoint(
         return source.watermark();
     }
 
+    /** For the same keys under another partition id. */
+    public Checkpoint withRange(Range renumbered) {
+        return new Checkpoint(epoch, renumbered, source, layers, spans, skippedTimers, notes, wayBack, requestMillis);
+    }
+
     public Checkpoint withSource(SourcePosition position) {
         return new Checkpoint(epoch, range, position, layers, spans, skippedTimers, notes, wayBack, requestMillis);
     }

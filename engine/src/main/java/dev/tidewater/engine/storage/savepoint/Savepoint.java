@@ -1,7 +1,9 @@
 package dev.tidewater.engine.storage.savepoint;
 
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -21,7 +23,7 @@ import java.util.stream.IntStream;
  * record that this one holds, must be able to be absent: an {@code Optional} where absence means "not known".
  *
  * @param label whatever the operator wanted to remember it by
- * @param inputs one for each stage; their partitions are numbered one after another in the parts' ranges
+ * @param inputs one for each stage; the parts' ranges have the ids that a new job would give to their partitions
  * @param writers all code that may have written its state
  * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
  * @param publisher empty if it was taken by a build that did not keep this; an import has at most the sizes
@@ -126,20 +128,31 @@ public record Savepoint(
     }
 
     public Place placeOf(Checkpoint part) {
-        int partition = part.range().partition();
-        for (Input input : inputs) {
-            if (partition < input.partitions()) {
-                return new Place(input, partition);
-            }
-            partition -= input.partitions();
+        PartitionIds ids = idsOf(inputs);
+        int id = part.range().partition();
+        if (id >= ids.count()) {
+            throw new IllegalArgumentException("savepoint " + this.id + " has no input for " + part.range());
         }
-        throw new IllegalArgumentException("savepoint " + id + " has no input for " + part.range());
+        return new Place(inputs.get(ids.stageOf(id)), ids.indexOf(id));
+    }
+
+    /** A job's checkpoints, with the ids that a savepoint gives to their partitions. */
+    public static List<Checkpoint> renumber(List<Checkpoint> checkpoints, PartitionIds jobsIds) {
+        PartitionIds own = PartitionIds.consecutive(
+                jobsIds.stages().stream().map(StageIds::partitions).toList());
+        return checkpoints.stream()
+                .map(part -> part.withRange(jobsIds.translate(part.range(), own)))
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList();
+    }
+
+    private static PartitionIds idsOf(List<Input> inputs) {
+        return PartitionIds.consecutive(inputs.stream().map(Input::partitions).toList());
     }
 
     /** The parts of one partition of a stage's input, in the order of their slices. */
     public List<Checkpoint> partsOf(int stage, int partition) {
-        int number =
-                inputs.subList(0, stage).stream().mapToInt(Input::partitions).sum() + partition;
+        int number = idsOf(inputs).idOf(stage, partition);
         return parts.stream()
                 .filter(part -> part.range().partition() == number)
                 .sorted(Comparator.comparing(Checkpoint::range))

@@ -24,6 +24,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
@@ -74,8 +75,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     private final Stage<K, V> stage;
-    private final int firstPartition;
-    private final int partitions;
+    private final StageIds partitionIds;
     private final boolean hasEventTime;
 
     /** An event whose time is wrong would find its key's state expired. */
@@ -127,8 +127,7 @@ public final class JobCall<K, V> implements Context {
         this.parking = new Parking(coroutines);
         this.access = new StateAccess(shared, new Misses(), parking::requireItsThread, this::check);
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey);
-        this.firstPartition = layout.firstPartitionOf(number);
-        this.partitions = layout.inputs().get(number).partitions();
+        this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresInEventTime();
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
@@ -159,7 +158,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     public int partitionOf(byte[] bytes, int start, int length) {
-        return firstPartition + Keys.partition(stage.partitioner(), bytes, start, length, partitions);
+        return partitionIds.idOf(Keys.partition(stage.partitioner(), bytes, start, length, partitionIds.partitions()));
     }
 
     /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */

@@ -139,7 +139,7 @@ public final class InputFetcher {
         JobTopology before = layout;
         layout = next;
         for (int stage = 0; stage < partitionChecks.size(); stage++) {
-            int first = layout.firstPartitionOf(stage);
+            int first = layout.partitionOf(stage, 0);
             if (!layout.source(first).equals(before.source(first))) {
                 partitionChecks.set(stage, newCheck(stage));
                 layout.partitionsOf(stage).forEach(readsInFlight::remove);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.Collections;
@@ -18,7 +19,8 @@ class InterleavingTest {
     private static final int PARTITIONS = 4;
     private static final List<Term> WORKERS =
             LongStream.rangeClosed(1, 4).mapToObj(Term::new).toList();
-    private static final Interleaving EIGHT_STAGES = new Interleaving(Collections.nCopies(8, PARTITIONS));
+    private static final Interleaving EIGHT_STAGES =
+            new Interleaving(PartitionIds.consecutive(Collections.nCopies(8, PARTITIONS)));
 
     @Test
     void aFailoverSpreadsEveryStageOverAllWorkers() {
@@ -34,7 +36,8 @@ class InterleavingTest {
     void aJobOfOneStageIsPlannedAsWithoutIt() {
         List<Holding> holdings = holdings(Optional.of(new Term(1)));
 
-        assertThat(new Interleaving(List.of(holdings.size())).plan(holdings, each -> Planner.balance(each, WORKERS)))
+        assertThat(new Interleaving(PartitionIds.consecutive(List.of(holdings.size())))
+                        .plan(holdings, each -> Planner.balance(each, WORKERS)))
                 .isEqualTo(Planner.balance(holdings, WORKERS));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.LoadBuckets;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A job of two stages: a busy one without state, and then a quieter one with all of it. */
 class StageBalancerTest {
     private static final int PARTITIONS = 40;
-    private static final List<Integer> COUNTS = List.of(PARTITIONS, PARTITIONS);
+    private static final PartitionIds IDS = PartitionIds.consecutive(List.of(PARTITIONS, PARTITIONS));
 
     @Test
     void twoWorkersBothStartWithSomeOfEachStage() {
@@ -25,12 +26,30 @@ class StageBalancerTest {
                 .mapToObj(partition -> new Holding(Range.whole(partition), Optional.empty(), List.of(), 0))
                 .toList();
 
-        assertEven(StageBalancer.balance(unowned, workers(2), COUNTS), 2);
+        assertEven(StageBalancer.balance(unowned, workers(2), IDS), 2);
+    }
+
+    @Test
+    void aStageWhoseIdsAreNotConsecutiveIsSharedEvenly() {
+        PartitionIds ids = new PartitionIds(List.of(6, 4), List.of(List.of(6, 7, 8, 9), List.of()));
+        List<Holding> unowned = IntStream.range(0, ids.count())
+                .mapToObj(partition -> new Holding(Range.whole(partition), Optional.empty(), List.of(), 0))
+                .toList();
+
+        List<Placement> placements = StageBalancer.balance(unowned, workers(2), ids);
+
+        assertThat(placements)
+                .map(Placement::range)
+                .isEqualTo(unowned.stream().map(Holding::range).toList());
+        assertThat(placements)
+                .filteredOn(each -> each.owner().equals(workers(2).getFirst()))
+                .map(each -> ids.stageOf(each.range().partition()))
+                .containsExactlyInAnyOrder(0, 0, 0, 1, 1);
     }
 
     @Test
     void newWorkersGetTheirShareOfTheState() {
-        assertEven(StageBalancer.balance(onFiveWorkers(), workers(8), COUNTS), 8);
+        assertEven(StageBalancer.balance(onFiveWorkers(), workers(8), IDS), 8);
     }
 
     @Test
@@ -40,7 +59,7 @@ class StageBalancerTest {
         spike.set(0, 100_000L);
         holdings.set(PARTITIONS, new Holding(Range.whole(PARTITIONS), Optional.of(new Term(1)), spike, 1 << 20));
 
-        List<Placement> layout = StageBalancer.balance(holdings, workers(5), COUNTS);
+        List<Placement> layout = StageBalancer.balance(holdings, workers(5), IDS);
 
         Term busy = layout.stream()
                 .filter(each -> each.range().partition() == PARTITIONS)
@@ -52,7 +71,7 @@ class StageBalancerTest {
 
     @Test
     void stagesWithFewPartitionsAreNotCutForEveryWorker() {
-        assertThat(StageBalancer.balance(onFiveWorkers(), workers(80), COUNTS)).hasSizeLessThan(2 * 80);
+        assertThat(StageBalancer.balance(onFiveWorkers(), workers(80), IDS)).hasSizeLessThan(2 * 80);
     }
 
     private static List<Holding> onFiveWorkers() {

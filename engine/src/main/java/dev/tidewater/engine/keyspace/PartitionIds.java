@@ -1,0 +1,120 @@
+package dev.tidewater.engine.keyspace;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The table of a job's partition ids. An id stands for one Kafka partition of one stage's input, and a {@link Range}'s partition
+ * is such an id. Ids are in checkpoints and in the topics between stages, so an id keeps its meaning for as long as the job runs.
+ *
+ * <p>A new job numbers its stages' partitions one after another. A partition that is appended later takes the next free id, whatever
+ * its stage. So the ids are always those from 0 to the count, but a stage's ids need not be consecutive:
+ *
+ * <pre>
+ * id         0  1  2  3  4 | 5  6
+ * stage      0  0  1  1  1 | 0  2
+ * index      0  1  0  1  2 | 2  0
+ * </pre>
+ */
+public final class PartitionIds {
+    /** Far more than a Kafka cluster can have. It keeps a damaged count from exhausting the heap. */
+    private static final int MAX_PARTITIONS = 1 << 22;
+
+    private final List<StageIds> stages = new ArrayList<>();
+    private final int[] stageById;
+    private final int[] indexById;
+
+    /**
+     * @param counts of each stage's partitions, appended ones included
+     * @param appendedIds for each stage, the ids of the partitions that it has gained since the job was created
+     */
+    public PartitionIds(List<Integer> counts, List<List<Integer>> appendedIds) {
+        int first = 0;
+        int total = 0;
+        for (int stage = 0; stage < counts.size(); stage++) {
+            StageIds ids = new StageIds(first, counts.get(stage), appendedIds.get(stage));
+            if (ids.partitions() < ids.appendedIds().size() || ids.partitions() > MAX_PARTITIONS - total) {
+                throw new IllegalArgumentException(
+                        "stage " + stage + " cannot have " + ids.partitions() + " partitions");
+            }
+            stages.add(ids);
+            first += ids.originalPartitions();
+            total += ids.partitions();
+        }
+        stageById = new int[total];
+        indexById = new int[total];
+        Arrays.fill(stageById, -1);
+        for (int stage = 0; stage < stages.size(); stage++) {
+            enter(stage);
+        }
+    }
+
+    /** Those of a new job, given the number of partitions of each stage. */
+    public static PartitionIds consecutive(List<Integer> counts) {
+        return new PartitionIds(counts, Collections.nCopies(counts.size(), List.of()));
+    }
+
+    private void enter(int stage) {
+        StageIds ids = stages.get(stage);
+        int previous = -1;
+        for (int index = 0; index < ids.partitions(); index++) {
+            int id = ids.idOf(index);
+            if (id <= previous || id >= count() || stageById[id] >= 0) {
+                throw new IllegalArgumentException(
+                        "partition " + index + " of stage " + stage + " cannot have id " + id);
+            }
+            stageById[id] = stage;
+            indexById[id] = index;
+            previous = id;
+        }
+    }
+
+    /** Of all stages together. It is also the next free id. */
+    public int count() {
+        return stageById.length;
+    }
+
+    public List<StageIds> stages() {
+        return Collections.unmodifiableList(stages);
+    }
+
+    public StageIds ofStage(int stage) {
+        return stages.get(stage);
+    }
+
+    public int idOf(int stage, int index) {
+        return stages.get(stage).idOf(index);
+    }
+
+    public int stageOf(int id) {
+        return stageById[id];
+    }
+
+    /** The partition's number in Kafka. */
+    public int indexOf(int id) {
+        return indexById[id];
+    }
+
+    /** The same keys, as a table with the same stages and partitions numbers them. */
+    public Range translate(Range range, PartitionIds other) {
+        int id = range.partition();
+        return new Range(other.idOf(stageOf(id), indexOf(id)), range.slice());
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof PartitionIds ids && stages.equals(ids.stages);
+    }
+
+    @Override
+    public int hashCode() {
+        return stages.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return stages.toString();
+    }
+}
