@@ -236,6 +236,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/raise-feature-level:
+    post:
+      operationId: raiseFeatureLevel
+      summary: Ends an upgrade of Tidewater itself, and with it the way back.
+      description: Without a level, the job goes to the highest that the leading controller supports. It is refused if a worker, or a controller that answers, does not support the level.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RaiseFeatureLevel"}
+            example: {confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/replace-journal:
     post:
       operationId: replaceJournal

@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryLog;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
@@ -97,7 +98,15 @@ final class Cluster {
         this.sameFields = origin.map(it -> it.schema().sameFields()).orElse(List.of());
         Ports ports = portsAt(CONTROLLERS.getFirst());
         this.client = Controller.start(
-                        ports, SETTINGS, TOPICS.job(), job, CONTROLLERS, origin, Scaling.MANUAL, Site.UNNAMED)
+                        ports,
+                        SETTINGS,
+                        TOPICS.job(),
+                        job,
+                        CONTROLLERS,
+                        origin,
+                        Scaling.MANUAL,
+                        Site.UNNAMED,
+                        ControllerLevels.UNPINNED)
                 .client();
         this.worker = startWorker();
         command(new Command.Rescale(1));

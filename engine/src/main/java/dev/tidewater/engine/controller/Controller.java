@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.log.Obstacle;
 import dev.tidewater.engine.controller.log.Standby;
 import dev.tidewater.engine.controller.log.UnansweredWorkers;
 import dev.tidewater.engine.controller.log.UnreachedPartitions;
+import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
 import dev.tidewater.engine.controller.storage.ControlRecovery;
@@ -19,6 +20,7 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Observation;
@@ -47,6 +49,8 @@ public final class Controller {
     private final Optional<Origin> origin;
     private final Scaling scaling;
     private final Site site;
+    private final List<Address> controllers;
+    private final ControllerLevels levels;
     private final RpcEndpoint exchange;
     private final Client client;
     private final Obstacle obstacle;
@@ -67,14 +71,17 @@ public final class Controller {
             List<Address> controllers,
             Optional<Origin> origin,
             Scaling scaling,
-            Site site) {
+            Site site,
+            ControllerLevels levels) {
         this.site = site;
+        this.controllers = List.copyOf(controllers);
+        this.levels = levels;
         this.origin = origin;
         this.ports = ports;
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
-        this.ownCode = new OwnCode(job, topics);
+        this.ownCode = new OwnCode(job, topics, levels.supported());
         this.scaling = scaling;
         this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
         this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
@@ -85,7 +92,16 @@ public final class Controller {
 
     /** A controller that changes the job's size and layout only when told to. */
     public static Controller start(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
-        return start(ports, settings, jobName, job, controllers, Optional.empty(), Scaling.MANUAL, Site.UNNAMED);
+        return start(
+                ports,
+                settings,
+                jobName,
+                job,
+                controllers,
+                Optional.empty(),
+                Scaling.MANUAL,
+                Site.UNNAMED,
+                ControllerLevels.UNPINNED);
     }
 
     public static Controller start(
@@ -96,8 +112,10 @@ public final class Controller {
             List<Address> controllers,
             Optional<Origin> origin,
             Scaling scaling,
-            Site site) {
-        Controller controller = new Controller(ports, settings, jobName, job, controllers, origin, scaling, site);
+            Site site,
+            ControllerLevels levels) {
+        Controller controller =
+                new Controller(ports, settings, jobName, job, controllers, origin, scaling, site, levels);
         OwnJob.watch(ports, settings, controller.topics, controller.exchange, () -> {});
         controller.standBy();
         return controller;
@@ -134,6 +152,10 @@ public final class Controller {
 
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
+                if (request instanceof Request.DescribeLevels) {
+                    reply.accept(new Response.Levels(levels));
+                    return;
+                }
                 String why = obstacle.current()
                         .filter(_ -> !waiting.contains(Client.REFUSES))
                         .map(failure -> Client.NOT_LEADING + ", and " + failure)
@@ -209,12 +231,19 @@ public final class Controller {
                     context,
                     site,
                     origin,
+                    levels.wanted(),
                     () -> Restoration.claim(
                             context,
                             site,
                             origin,
                             generation,
-                            () -> leader = Leader.start(context, id, scaling, site, generation)));
+                            () -> leader = Leader.start(
+                                    context,
+                                    id,
+                                    scaling,
+                                    site,
+                                    new ControllerPoll(context, controllers, levels),
+                                    generation)));
         });
     }
 }

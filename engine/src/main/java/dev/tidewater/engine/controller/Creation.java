@@ -10,7 +10,6 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Topics;
@@ -31,7 +30,7 @@ final class Creation {
 
     private Creation() {}
 
-    static void ensure(LeaderContext context, Site site, Optional<Origin> origin, Runnable then) {
+    static void ensure(LeaderContext context, Site site, Optional<Origin> origin, int featureLevel, Runnable then) {
         if (context.state().isCreated()) {
             then.run();
             return;
@@ -40,7 +39,7 @@ final class Creation {
         List<String> topics = context.topics().usedBy(context.job());
         Creation.<Log.TopicInfo>askEach(
                 context, topics.size(), (i, answer) -> log.describeTopic(topics.get(i), answer), found -> {
-                    JobTopology layout = layOut(context, topic -> found.get(topics.indexOf(topic)));
+                    JobTopology layout = layOut(context, featureLevel, topic -> found.get(topics.indexOf(topic)));
                     Creation.<Log.Extent>askEach(
                             context,
                             layout.inputPartitions(),
@@ -62,7 +61,7 @@ final class Creation {
                 });
     }
 
-    private static JobTopology layOut(LeaderContext context, Function<String, Log.TopicInfo> found) {
+    private static JobTopology layOut(LeaderContext context, int featureLevel, Function<String, Log.TopicInfo> found) {
         Topics topics = context.topics();
         String instance = "%s-%016x"
                 .formatted(
@@ -92,7 +91,7 @@ final class Creation {
                 inputs,
                 outputs,
                 hasInternalTopic ? ProducerTags.forJob(chosen) : ProducerTags.NONE,
-                Feature.LATEST_LEVEL);
+                featureLevel);
     }
 
     private static JobTopology withBacklogs(LeaderContext context, JobTopology layout, List<Log.Extent> extents) {

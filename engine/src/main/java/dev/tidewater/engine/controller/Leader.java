@@ -11,12 +11,14 @@ import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.Assignments;
 import dev.tidewater.engine.controller.membership.Challenges;
 import dev.tidewater.engine.controller.membership.ClosingTerms;
+import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.membership.FailureDetector;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.controller.remedies.EarlierReceipts;
+import dev.tidewater.engine.controller.remedies.FeatureLevelRaiser;
 import dev.tidewater.engine.controller.remedies.HungCalls;
 import dev.tidewater.engine.controller.remedies.JournalReplacer;
 import dev.tidewater.engine.controller.remedies.LostTails;
@@ -88,8 +90,9 @@ final class Leader implements RpcEndpoint.Handler {
     private final SavepointTaker savepoints;
     private final Remedies remedies;
     private final TableWaits tableWaits;
+    private final FeatureLevelRaiser levels;
 
-    private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
+    private Leader(LeaderContext unguarded, JobId id, Scaling scaling, ControllerPoll controllers, long generation) {
         this.id = id;
         StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
         this.context = unguarded.withPorts(guard.ports());
@@ -115,6 +118,7 @@ final class Leader implements RpcEndpoint.Handler {
         this.earlierReceipts = new EarlierReceipts(context);
         this.lostTails = new LostTails(context, closingTerms, earlierReceipts);
         this.repeats = new RepeatedResults(context);
+        this.levels = new FeatureLevelRaiser(context, controllers, copies);
         this.remedies = new Remedies(
                 context,
                 roster,
@@ -125,9 +129,10 @@ final class Leader implements RpcEndpoint.Handler {
                 new StoreAcceptor(guard, markers),
                 lostTails,
                 repeats,
-                journalReplacer);
+                journalReplacer,
+                levels);
         this.tableWaits = new TableWaits(context, roster);
-        this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning);
+        this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning, levels::status);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
         overview.alsoReport(planning::problems);
@@ -139,8 +144,9 @@ final class Leader implements RpcEndpoint.Handler {
         overview.alsoReport(detector::problems);
     }
 
-    static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
-        Leader leader = new Leader(context, id, scaling, generation);
+    static Leader start(
+            LeaderContext context, JobId id, Scaling scaling, Site site, ControllerPoll controllers, long generation) {
+        Leader leader = new Leader(context, id, scaling, controllers, generation);
         context.decisions().beforeEach(event -> {
             leader.copies.onEvent(event);
             leader.overview.onEvent(event);
@@ -153,6 +159,7 @@ final class Leader implements RpcEndpoint.Handler {
         leader.earlierReceipts.start();
         leader.lostTails.start();
         leader.copies.start();
+        leader.levels.start();
         leader.repeats.start();
         leader.collector.start();
         leader.savepoints.start();
@@ -220,6 +227,7 @@ final class Leader implements RpcEndpoint.Handler {
                 decisions.whenConfirmed(() -> reply.accept(saves));
             }
             case Request.Describe _ -> replies.describe(reply);
+            case Request.DescribeLevels _ -> reply.accept(new Response.Levels(levels.own()));
             case Request.Preview(Command command) -> reply.accept(new Response.Decided(planning.preview(command)));
             case Request.Observe(long lastMillis) -> replies.observe(lastMillis, reply);
             case Request.Order order ->
@@ -363,6 +371,7 @@ final class Leader implements RpcEndpoint.Handler {
             unusedJournals.tick();
         }
         tableWaits.tick();
+        levels.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

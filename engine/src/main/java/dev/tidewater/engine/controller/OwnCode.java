@@ -7,13 +7,14 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.wire.FeatureLevels;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * A controller's own version of the job. A leader cuts savepoints, finds keys and vets workers by it, so it must have the
- * stages, the inputs and the keys that the control log has.
+ * stages, the inputs and the keys that the control log has. Its build of Tidewater must support the job's feature level.
  *
  * <p>Its state is not compared. A controller is given none, and in an upgrade it is the last to get the new code, while a
  * failover needs it all along.
@@ -22,8 +23,10 @@ final class OwnCode {
     private final Job job;
     private final Topics topics;
     private final JobSchema schema;
+    private final FeatureLevels levels;
 
-    OwnCode(Job job, Topics topics) {
+    OwnCode(Job job, Topics topics, FeatureLevels levels) {
+        this.levels = levels;
         this.job = job;
         this.topics = topics;
         this.schema = JobSchema.of(job, List.of());
@@ -34,6 +37,10 @@ final class OwnCode {
         if (!state.isCreated()) {
             return Optional.empty();
         }
+        return levels.obstacleAt(state.requiredLevel()).or(() -> obstacleToJobIn(state));
+    }
+
+    private Optional<String> obstacleToJobIn(ControlState state) {
         Stream<JobSchema> logged = Stream.concat(
                 state.provenance().writers().stream(),
                 state.oneOfEachSchema().map(member -> member.code().schema()));

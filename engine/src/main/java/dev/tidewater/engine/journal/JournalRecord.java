@@ -14,11 +14,12 @@ import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
 public sealed interface JournalRecord {
-    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 5);
+    WireFormat<JournalRecord> FORMAT = WireFormat.leveled(JournalRecord.class, 5, Map.of());
 
     /**
      * A checkpoint of every range of a term that advanced.

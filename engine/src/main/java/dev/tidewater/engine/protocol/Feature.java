@@ -1,10 +1,11 @@
 package dev.tidewater.engine.protocol;
 
-import java.util.stream.Stream;
+import dev.tidewater.engine.wire.FeatureLevels;
 
 /**
  * A change to what nodes store or send, which a build from before it would misread or ignore. A node always reads every feature
- * that it knows, and uses one only when {@link JobTopology#has} says that its level is in force.
+ * that it knows, and uses one only when its level is in force. A worker asks its term's {@link FeatureGate}, and a leader asks
+ * {@link JobTopology#has}.
  *
  * <p>Level 0 has none of them: it is the formats of commit f82a90be.
  */
@@ -31,8 +32,7 @@ public enum Feature {
     CODEC_EXAMPLES(1);
 
     /** The highest level that this build supports. */
-    public static final int LATEST_LEVEL =
-            Stream.of(values()).mapToInt(Feature::level).max().orElseThrow();
+    public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();
 
     private final int level;
 

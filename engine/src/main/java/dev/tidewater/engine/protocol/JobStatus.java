@@ -31,7 +31,8 @@ public record JobStatus(
         @Field(9) List<String> problems,
         @Field(10) List<PastPlan> history,
         @Field(11) List<RangeStatus> unowned,
-        @Field(12) List<CallSite> skipped) {
+        @Field(12) List<CallSite> skipped,
+        @Field(220) Optional<FeatureStatus> features) {
 
     /** All of the job's, with or without an owner. */
     public List<RangeStatus> ranges() {
@@ -61,7 +62,8 @@ public record JobStatus(
                 problems,
                 history,
                 unowned.stream().map(change).toList(),
-                skipped);
+                skipped,
+                features);
     }
 
     /** Of all stages together. */

@@ -122,6 +122,10 @@ public record JobTopology(
                 featureLevel);
     }
 
+    public JobTopology atFeatureLevel(int level) {
+        return new JobTopology(instance, inputs, outputs, producerTag, level);
+    }
+
     /** Whether every node of the job understands a feature, so that this one may use it. Once true, it stays true. */
     public boolean has(Feature feature) {
         return featureLevel >= feature.level();

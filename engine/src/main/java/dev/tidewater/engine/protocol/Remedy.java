@@ -74,6 +74,14 @@ public sealed interface Remedy {
         }
     }
 
+    /**
+     * Gives up the way back to builds that do not support a feature level, although a controller pins a lower one or does not answer.
+     *
+     * @param level empty for the highest that the leader supports
+     */
+    @Case(220)
+    record RaiseFeatureLevel(@Field(1) Optional<Integer> level) implements Remedy {}
+
     /** Has the job spread its keys over all the partitions of an output that has gained some. */
     @Case(40)
     record AdoptPartitions(@Field(1) String topic) implements Remedy {}

@@ -116,6 +116,10 @@ public sealed interface Request {
     @Case(12)
     record Describe() implements OfController {}
 
+    /** Leader to any controller. Answered with {@link Response.Levels}. */
+    @Case(220)
+    record DescribeLevels() implements OfController {}
+
     /** A dry run. Answered with {@link Response.Decided}. */
     @Case(13)
     record Preview(@Field(1) Command command) implements OfController {}

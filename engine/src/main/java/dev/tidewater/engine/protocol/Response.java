@@ -48,6 +48,9 @@ public sealed interface Response {
     @Case(9)
     record Status(@Field(1) JobStatus status) implements Response {}
 
+    @Case(220)
+    record Levels(@Field(1) ControllerLevels levels) implements Response {}
+
     @Case(10)
     record Observed(@Field(1) Observation observation) implements Response {}
 

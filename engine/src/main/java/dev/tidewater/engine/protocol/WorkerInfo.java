@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.engine.wire.Field;
 
 /**
@@ -14,4 +15,16 @@ public record WorkerInfo(
         @Field(2) Address address,
         @Field(3) String http,
         @Field(4) long pid,
-        @Field(5) String dir) {}
+        @Field(5) String dir,
+        @Field(value = 220, optional = true) int minFeatureLevel,
+        @Field(value = 221, optional = true) int maxFeatureLevel) {
+
+    /** A worker of this build. */
+    public WorkerInfo(String id, Address address, String http, long pid, String dir) {
+        this(id, address, http, pid, dir, FeatureLevels.OF_THIS_BUILD.min(), FeatureLevels.OF_THIS_BUILD.max());
+    }
+
+    public FeatureLevels featureLevels() {
+        return new FeatureLevels(minFeatureLevel, maxFeatureLevel);
+    }
+}

@@ -7,7 +7,8 @@ import java.util.zip.CRC32C;
 /**
  * A versioned, checksummed encoding of one tree of records: {@code version, body, CRC32C}. The body knows components by
  * their {@link Field} numbers, and cases by their {@link Case} numbers, so both can be added under the same version.
- * The version is for a change that an older reader must refuse rather than skip. Thread-safe.
+ * The version is for a change that an older reader must refuse rather than skip. A {@linkplain #leveled leveled} format adds
+ * the job's feature level to it, so that a build refuses all that was stored at a level which it does not support. Thread-safe.
  */
 public final class WireFormat<T> {
     /** Rewrites the body of an earlier version as one of this version. */
@@ -21,10 +22,13 @@ public final class WireFormat<T> {
         void rewrite(ByteReader in, ByteWriter out);
     }
 
+    private static final String RUN_LATER_RELEASE = "A later release of Tidewater wrote it, so run that release";
+
     private final Class<T> type;
     private final int version;
     private final Shape shape;
     private final Map<Integer, Upgrade> upgrades;
+    private final boolean isLeveled;
 
     public WireFormat(Class<T> type, int version) {
         this(type, version, Map.of());
@@ -32,10 +36,20 @@ public final class WireFormat<T> {
 
     /** @param upgrades by the earlier version that each reads; any other version is refused */
     public WireFormat(Class<T> type, int version, Map<Integer, Upgrade> upgrades) {
+        this(type, version, upgrades, false);
+    }
+
+    private WireFormat(Class<T> type, int version, Map<Integer, Upgrade> upgrades, boolean isLeveled) {
+        this.isLeveled = isLeveled;
         this.upgrades = upgrades;
         this.type = type;
         this.version = version;
         this.shape = Shape.of(type);
+    }
+
+    /** A format that has this version at level 0, and one more at each later level. Every later build reads them all. */
+    public static <T> WireFormat<T> leveled(Class<T> type, int version, Map<Integer, Upgrade> upgrades) {
+        return new WireFormat<>(type, version, upgrades, true);
     }
 
     public byte[] encode(T value) {
@@ -44,8 +58,17 @@ public final class WireFormat<T> {
 
     /** Encodes a value that is known to hold about {@code payloadBytes}, without growing a buffer step by step. */
     public byte[] encode(T value, int payloadBytes) {
+        return encodeAt(0, value, payloadBytes);
+    }
+
+    /** Encodes a value of a leveled format, which may use the features of this level. */
+    public byte[] encodeAt(int featureLevel, T value) {
+        return encodeAt(featureLevel, value, 0);
+    }
+
+    public byte[] encodeAt(int featureLevel, T value, int payloadBytes) {
         ByteWriter out = new ByteWriter(payloadBytes + 512);
-        out.writeByte(version);
+        out.writeByte(version + featureLevel);
         shape.write(value, out);
         return out.writeInt(checksum(out.array(), 0, out.size())).toArray();
     }
@@ -69,7 +92,18 @@ public final class WireFormat<T> {
 
     private T read(ByteReader in) {
         int found = in.readByte();
-        ByteReader body = found == version ? in : upgrade(found, in);
+        int level = isLeveled ? Math.max(0, found - version) : 0;
+        if (level > FeatureLevels.OF_THIS_BUILD.max()) {
+            throw new UnsupportedFormatException(
+                    "a %s has format %d, which is feature level %d, but this build supports %s. %s"
+                            .formatted(
+                                    type.getSimpleName(),
+                                    found,
+                                    level,
+                                    FeatureLevels.OF_THIS_BUILD,
+                                    RUN_LATER_RELEASE));
+        }
+        ByteReader body = found == version + level ? in : upgrade(found, in);
         T value = type.cast(shape.read(body));
         if (in.remaining() > 0 || body.remaining() > 0) {
             throw new MalformedException("a " + type.getSimpleName() + " is followed by stray bytes");
@@ -83,7 +117,7 @@ public final class WireFormat<T> {
             String advice = found < version
                     ? "An earlier release of Tidewater wrote it. To move a job to this release, take a savepoint with"
                             + " the earlier one, and start a new job from that savepoint"
-                    : "A later release of Tidewater wrote it, so run that release";
+                    : RUN_LATER_RELEASE;
             throw new UnsupportedFormatException("a %s has format %d, but this build reads format %d. %s"
                     .formatted(type.getSimpleName(), found, version, advice));
         }

@@ -350,6 +350,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             end(Ending.DISMISSED);
             return;
         }
+        facilities.features().raiseTo(assignment.layout().featureLevel());
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());

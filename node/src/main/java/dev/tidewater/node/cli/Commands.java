@@ -57,6 +57,7 @@ public final class Commands {
             "reset-input",
             "savepoint",
             "upgrade",
+            "raise-feature-level",
             "worker",
             "controller",
             "certs",
@@ -143,6 +144,7 @@ public final class Commands {
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
             case "accept-loss" -> new AcceptLossCommand();
+            case "raise-feature-level" -> new RaiseFeatureLevelCommand();
             case "accept-store" -> new AcceptStoreCommand();
             case "replace-journal" -> new ReplaceJournalCommand();
             case "resume-output" -> new ResumeOutputCommand();

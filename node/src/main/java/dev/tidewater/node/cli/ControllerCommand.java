@@ -1,5 +1,7 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.engine.protocol.ControllerLevels;
+import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.node.host.Node;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
@@ -45,6 +47,9 @@ final class ControllerCommand implements Runnable {
     @Mixin
     private ScalingOptions scaling;
 
+    @Mixin
+    private FeatureLevelOption featureLevel;
+
     @Override
     public void run() {
         if (partitions != null && partitions < 1) {
@@ -57,6 +62,7 @@ final class ControllerCommand implements Runnable {
                 node.toConfig(listen),
                 Optional.ofNullable(partitions),
                 replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
-                scaling.toScaling());
+                scaling.toScaling(),
+                new ControllerLevels(FeatureLevels.OF_THIS_BUILD, featureLevel.pin()));
     }
 }

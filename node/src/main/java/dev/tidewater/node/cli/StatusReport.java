@@ -5,6 +5,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus.Phase;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.node.document.Capacity;
+import dev.tidewater.node.document.Features;
 import dev.tidewater.node.document.StageProgress;
 import dev.tidewater.node.document.Status;
 import java.time.Instant;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
 final class StatusReport {
@@ -39,6 +42,7 @@ final class StatusReport {
         if (!status.capacity().policy().equals(Scaling.MANUAL.describe())) {
             text.append(sizing(status.capacity()));
         }
+        status.features().ifPresent(features -> text.append(levels(features)));
         text.append("Kafka %s, HTTP %s, controller %s\n\n"
                 .formatted(status.bootstrap(), status.http(), status.controller()));
         text.append(workers(status));
@@ -64,6 +68,24 @@ final class StatusReport {
                         capacity.next()
                                 .map(next -> "; " + next.workers() + " from " + next.at())
                                 .orElse(""));
+    }
+
+    private static String levels(Features features) {
+        Map<String, List<String>> bySupport = new TreeMap<>();
+        Stream.concat(features.controllers().stream(), features.workers().stream())
+                .forEach(node -> bySupport
+                        .computeIfAbsent(
+                                node.supported().map(String::valueOf).orElse("no answer"), _ -> new ArrayList<>())
+                        .add(node.name()));
+        StringBuilder text = new StringBuilder("Feature level " + features.level());
+        features.waiting().ifPresent(why -> text.append(": " + why));
+        if (bySupport.size() == 1) {
+            return text + ". Every node supports "
+                    + bySupport.keySet().iterator().next() + ".\n";
+        }
+        text.append(".\n");
+        bySupport.forEach((levels, nodes) -> text.append("  " + levels + ": " + String.join(", ", nodes) + "\n"));
+        return text.toString();
     }
 
     private static Table workers(Status status) {

@@ -109,6 +109,9 @@ final class UpCommand implements Runnable {
     private @Nullable Path kafkaConfig;
 
     @Mixin
+    private FeatureLevelOption featureLevel;
+
+    @Mixin
     private Output output;
 
     @Override
@@ -208,6 +211,7 @@ final class UpCommand implements Runnable {
                 given(workerJvmOptions, before.map(Blueprint::workerJvmOptions)).orElse(List.of()),
                 given(controllerOptions, before.map(Blueprint::controllerOptions))
                         .orElse(List.of()),
+                featureLevel.pin().or(() -> before.flatMap(Blueprint::featureLevel)),
                 before.map(Blueprint::security).orElse(LocalSecurity.NONE).with(secrets, kafkaConfig));
     }
 

@@ -35,7 +35,8 @@ public record Status(
         List<PastPlan> history,
         List<Worker> workers,
         List<Worker> spares,
-        List<Range> unowned) {
+        List<Range> unowned,
+        Optional<Features> features) {
 
     private static final Comparator<Worker> W2_BEFORE_W10 =
             Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
@@ -63,7 +64,8 @@ public record Status(
                 all.stream().filter(worker -> worker.is(JobStatus.Role.SPARE)).toList(),
                 status.unowned().stream()
                         .map(range -> Range.of(range, status.stages()))
-                        .toList());
+                        .toList(),
+                Features.of(status));
     }
 
     public List<Worker> workersAndSpares() {
@@ -94,7 +96,8 @@ public record Status(
                 history,
                 workers,
                 spares,
-                unowned);
+                unowned,
+                features);
     }
 
     private static String lowerCase(Enum<?> value) {

@@ -14,6 +14,7 @@ import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -109,8 +110,12 @@ public final class Node {
 
     /** Never returns. */
     public static void runController(
-            NodeConfig config, Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
-        new Node(config, () -> {}).control(partitionsOfNewTopics, replicas, scaling);
+            NodeConfig config,
+            Optional<Integer> partitionsOfNewTopics,
+            OptionalInt replicas,
+            Scaling scaling,
+            ControllerLevels levels) {
+        new Node(config, () -> {}).control(partitionsOfNewTopics, replicas, scaling, levels);
     }
 
     private void work(
@@ -179,7 +184,8 @@ public final class Node {
         }
     }
 
-    private void control(Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
+    private void control(
+            Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling, ControllerLevels levels) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
@@ -209,7 +215,8 @@ public final class Node {
                     config.controllerAddresses(),
                     origin,
                     scaling,
-                    site);
+                    site,
+                    levels);
             new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();
             controller.whenVetted(couldLead::set);
             monitor.watchController(controller::observe);

@@ -29,6 +29,7 @@ public record Blueprint(
         Optional<String> workerHeap,
         List<String> workerJvmOptions,
         List<String> controllerOptions,
+        Optional<Integer> featureLevel,
         LocalSecurity security) {
 
     /** What its controllers are told, which also goes for the topics that a command creates before they start. */
@@ -52,6 +53,7 @@ public record Blueprint(
                 workerHeap,
                 workerJvmOptions,
                 controllerOptions,
+                featureLevel,
                 security);
     }
 
@@ -69,6 +71,7 @@ public record Blueprint(
                 workerHeap,
                 workerJvmOptions,
                 controllerOptions,
+                featureLevel,
                 security);
     }
 }

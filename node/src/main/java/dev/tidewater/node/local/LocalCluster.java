@@ -199,11 +199,12 @@ public final class LocalCluster {
         }
         if (running.controllers() != blueprint.controllers()
                 || !running.controllerOptions().equals(blueprint.controllerOptions())
+                || !running.featureLevel().equals(blueprint.featureLevel())
                 || !running.security().equals(blueprint.security())
                 || !running.settings().equals(blueprint.settings())) {
             throw new ProblemException(
                     "the cluster in " + directory.root()
-                            + " is running, and all its nodes must agree on --controllers, --controller-option, --set, --secrets and --kafka-config; run 'tidewater down' first");
+                            + " is running, and all its nodes must agree on --controllers, --controller-option, --feature-level, --set, --secrets and --kafka-config; run 'tidewater down' first");
         }
         if (running.unflushed() != blueprint.unflushed() && before.get().isRunning(Member.BROKER)) {
             throw new ProblemException("the Kafka of the cluster in " + directory.root()

@@ -65,6 +65,7 @@ final class Starter {
                 List<String> own = new ArrayList<>(record.blueprint().controllerOptions());
                 own.add("--listen=" + record.controllers().get(i));
                 own.add("--partitions=" + record.blueprint().partitions());
+                record.blueprint().featureLevel().ifPresent(level -> own.add("--feature-level=" + level));
                 startNode(id, Member.CONTROLLER, own.toArray(String[]::new));
             }
         }

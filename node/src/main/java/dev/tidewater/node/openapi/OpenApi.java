@@ -8,6 +8,7 @@ import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
+import dev.tidewater.node.document.RaiseFeatureLevel;
 import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.ReplaceJournal;
@@ -40,6 +41,7 @@ public final class OpenApi {
             Failure.class,
             Planned.class,
             Preview.class,
+            RaiseFeatureLevel.class,
             RemedyResult.class,
             Repartition.class,
             ReplaceJournal.class,

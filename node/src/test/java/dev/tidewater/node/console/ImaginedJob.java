@@ -117,7 +117,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 trouble.stream().toList(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 
     private List<Observation.Sample> seconds(long nowSeconds, long count) {

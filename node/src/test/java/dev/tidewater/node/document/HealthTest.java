@@ -64,6 +64,7 @@ class HealthTest {
                 List.of(problems),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                Optional.empty()));
     }
 }

@@ -86,7 +86,8 @@ class StageProgressTest {
                                 List.of(),
                                 List.of(),
                                 List.of(),
-                                List.of()),
+                                List.of(),
+                                Optional.empty()),
                         NOW)
                 .getLast();
     }

@@ -114,6 +114,7 @@ class ClusterDirectoryTest {
                 Optional.empty(),
                 List.of(),
                 List.of(),
+                Optional.empty(),
                 LocalSecurity.NONE);
         directory.locked(() -> {
             directory.write(new ClusterRecord(ClusterRecord.FORMAT, blueprint, "lib", "", List.of(), List.of()));

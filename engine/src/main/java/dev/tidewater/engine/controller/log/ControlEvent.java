@@ -247,6 +247,14 @@ public sealed interface ControlEvent {
     @Case(53)
     record InstanceChosen(@Field(1) String instance) implements ControlEvent {}
 
+    /** From here on only nodes that support this feature level may join or lead. None uses it yet. */
+    @Case(220)
+    record FeatureLevelRequired(@Field(1) int level) implements ControlEvent {}
+
+    /** The level that was required comes into force. */
+    @Case(221)
+    record FeatureLevelRaised(@Field(1) int level) implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(
@@ -269,7 +277,8 @@ public sealed interface ControlEvent {
             @Field(34) List<Checkpoint> fallbacks,
             @Field(70) Optional<Stop> stop,
             @Field(53) Optional<String> chosenInstance,
-            @Field(95) Optional<LoggedRepeats> repeats)
+            @Field(95) Optional<LoggedRepeats> repeats,
+            @Field(value = 220, optional = true) int requiredLevel)
             implements ControlEvent {}
 
     /**

@@ -229,7 +229,7 @@ public final class ControlLogWriter {
         afterInFlight = afterUnsent;
         unsent = new ArrayList<>();
         afterUnsent = new ArrayList<>();
-        appender.append(ControlRecord.FORMAT.encode(batch), offset -> {
+        appender.append(ControlRecord.FORMAT.encodeAt(state.requiredLevel(), batch), offset -> {
             latencyNanos = ports.loop().nanos() - now;
             eventsInFlight = false;
             restatedOffset = restates ? offset : restatedOffset;

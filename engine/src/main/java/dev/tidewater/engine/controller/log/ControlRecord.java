@@ -13,7 +13,7 @@ import java.util.Map;
 public sealed interface ControlRecord {
     /** Version 6 has the same layout. But a controller of that version would skip a job's stop, and so let the job go on. */
     WireFormat<ControlRecord> FORMAT =
-            new WireFormat<>(ControlRecord.class, 7, Map.of(6, WireFormat.Upgrade.UNCHANGED));
+            WireFormat.leveled(ControlRecord.class, 7, Map.of(6, WireFormat.Upgrade.UNCHANGED));
 
     /** Fences every earlier leader. Its offset is the generation of the records that may follow. */
     @Case(1)

@@ -62,6 +62,7 @@ public final class ControlState {
     private TopicId journalId = TopicId.UNKNOWN;
     private long nextTerm = 1;
     private long nextEpoch = 1;
+    private int requiredLevel;
 
     void apply(ControlEvent event) {
         version++;
@@ -75,6 +76,8 @@ public final class ControlState {
             case ControlEvent.OutputAdded(JobTopology.Topic topic) -> layout = Optional.of(layout().with(topic));
             case ControlEvent.OutputChanged(JobTopology.Topic topic) ->
                 layout = Optional.of(layout().withChanged(topic));
+            case ControlEvent.FeatureLevelRequired(int level) -> requiredLevel = level;
+            case ControlEvent.FeatureLevelRaised(int level) -> layout = Optional.of(layout().atFeatureLevel(level));
             case ControlEvent.InstanceChosen(String instance) -> chosenInstance = Optional.of(instance);
             case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
             case ControlEvent.JournalChosen(TopicId topic) -> {
@@ -204,12 +207,18 @@ public final class ControlState {
                 List.copyOf(fallbacks.values()),
                 stop,
                 chosenInstance,
-                Optional.of(repeats.restate()));
+                Optional.of(repeats.restate()),
+                requiredLevel());
     }
 
     /** Counts events, across all leaders. */
     public long version() {
         return version;
+    }
+
+    /** The feature level that every node must support. It is above the topology's only in the middle of a raise. */
+    public int requiredLevel() {
+        return Math.max(requiredLevel, layout.map(JobTopology::featureLevel).orElse(0));
     }
 
     public Optional<String> chosenInstance() {
@@ -468,6 +477,7 @@ public final class ControlState {
     private void restore(ControlEvent.Restated restated) {
         version = restated.version();
         layout = restated.layout();
+        requiredLevel = restated.requiredLevel();
         plan = restated.plan();
         journalId = restated.journalId();
         storeMarker = restated.storeMarker();

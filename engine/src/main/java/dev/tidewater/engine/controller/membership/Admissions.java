@@ -69,6 +69,11 @@ public final class Admissions {
         if (holder.isPresent() && holder.get().admission().nonce() == join.nonce()) {
             return Optional.of(holder.get().term());
         }
+        Optional<String> unsupported = levelObstacleTo(join);
+        if (unsupported.isPresent()) {
+            vetting.refuse(join, unsupported.get());
+            return Optional.empty();
+        }
         if (!storeVetting.passes(join) || !vetting.passes(join)) {
             return Optional.empty();
         }
@@ -111,6 +116,11 @@ public final class Admissions {
         return takenJournals().get(journal);
     }
 
+    /** Must be asked again at the moment of admission, since the level may be raised meanwhile. */
+    private Optional<String> levelObstacleTo(Message.Join join) {
+        return join.info().featureLevels().obstacleAt(context.state().requiredLevel());
+    }
+
     private int freeJournal() {
         return takenJournals().nextClearBit(0);
     }
@@ -142,6 +152,7 @@ public final class Admissions {
                     if (extent instanceof Result.Ok<Log.Extent>(Log.Extent found)
                             && producer instanceof Result.Ok<Long>(Long producerId)
                             && partition.equals(context.journal(journal))
+                            && levelObstacleTo(join).isEmpty()
                             && vetting.obstacleTo(join.code()).isEmpty()) {
                         if (found.end() > 0) {
                             context.ports().witness().saw(CoverageMark.JOURNAL_REUSED);

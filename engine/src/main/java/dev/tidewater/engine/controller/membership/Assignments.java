@@ -76,6 +76,7 @@ public final class Assignments {
                     ControlEvent.CallHung _,
                     ControlEvent.StopChanged _,
                     ControlEvent.OutputChanged _,
+                    ControlEvent.FeatureLevelRaised _,
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input)
@@ -93,6 +94,7 @@ public final class Assignments {
                     ControlEvent.OfSavepoint _,
                     ControlEvent.StoreMarked _,
                     ControlEvent.InstanceChosen _,
+                    ControlEvent.FeatureLevelRequired _,
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.OfTails _,

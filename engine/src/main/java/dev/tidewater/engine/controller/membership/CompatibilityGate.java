@@ -141,7 +141,7 @@ final class CompatibilityGate {
                 .map(why -> "it cannot work beside " + member.id() + ": " + why);
     }
 
-    private void refuse(Message.Join join, String reason) {
+    void refuse(Message.Join join, String reason) {
         if (refusals.put(join.info().id(), new Refusal(reason, context.nanos())) == null) {
             LOG.warn("Refused {}: {}", join.info().id(), reason);
         }

@@ -35,6 +35,7 @@ public final class Remedies {
     private final LostTails lostTails;
     private final RepeatedResults repeats;
     private final JournalReplacer journalReplacer;
+    private final FeatureLevelRaiser levels;
 
     public Remedies(
             LeaderContext context,
@@ -46,7 +47,9 @@ public final class Remedies {
             StoreAcceptor storeAcceptor,
             LostTails lostTails,
             RepeatedResults repeats,
-            JournalReplacer journalReplacer) {
+            JournalReplacer journalReplacer,
+            FeatureLevelRaiser levels) {
+        this.levels = levels;
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
         this.lostTails = lostTails;
@@ -98,6 +101,7 @@ public final class Remedies {
             case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
             case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
+            case Remedy.RaiseFeatureLevel raise -> then.accept(levels.assess(raise));
             case Remedy.ResetInput reset -> resetter.assess(reset, then);
         }
     }
@@ -112,6 +116,7 @@ public final class Remedies {
             case Remedy.ReplaceJournal _ -> journalReplacer.isSuperseded(applied) || journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
             case Remedy.AdoptPartitions _ -> true;
+            case Remedy.RaiseFeatureLevel _ -> true;
             case Remedy.ResetInput _ -> true;
         };
     }

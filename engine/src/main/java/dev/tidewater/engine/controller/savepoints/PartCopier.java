@@ -160,7 +160,8 @@ final class PartCopier {
                         .map(site -> new Savepoint.Timeless(
                                 site.stage(), site.partition().index(), site.offset()))
                         .distinct()
-                        .toList());
+                        .toList(),
+                state.requiredLevel());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

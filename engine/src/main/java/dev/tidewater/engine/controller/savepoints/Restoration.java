@@ -97,7 +97,8 @@ public final class Restoration {
                                         then.run();
                                     });
                             Repeats repeats = new Repeats(context, site, layout);
-                            obstacle(context.job(), origin, savepoint)
+                            levelObstacle(savepoint, layout)
+                                    .or(() -> obstacle(context.job(), origin, savepoint))
                                     .ifPresentOrElse(
                                             refuse,
                                             () -> Starts.find(
@@ -214,6 +215,15 @@ public final class Restoration {
                                 obstacle -> obstacle.map(why -> "the job cannot start" + why)
                                         .ifPresentOrElse(
                                                 origin.map(Origin::onRefused).orElse(LOG::error), then)));
+    }
+
+    private static Optional<String> levelObstacle(Savepoint savepoint, JobTopology topology) {
+        if (savepoint.featureLevel() <= topology.featureLevel()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "it was made at feature level %d, and the job would start at level %d. Leave out --feature-level"
+                        .formatted(savepoint.featureLevel(), topology.featureLevel()));
     }
 
     private static Optional<String> obstacle(Job job, Origin origin, Savepoint savepoint) {

@@ -17,6 +17,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Counters;
+import dev.tidewater.engine.protocol.FeatureStatus;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
@@ -53,6 +54,7 @@ public final class StatusBuilder {
     private final ClosingTerms closingTerms;
     private final StuckWorkers stuck;
     private final Planning planning;
+    private final Supplier<FeatureStatus> features;
     private final RangeProgress ranges;
     private final PlanProgress progress;
     private final Trends trends;
@@ -67,7 +69,8 @@ public final class StatusBuilder {
             Admissions admissions,
             ClosingTerms closingTerms,
             StuckWorkers stuck,
-            Planning planning) {
+            Planning planning,
+            Supplier<FeatureStatus> features) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -75,6 +78,7 @@ public final class StatusBuilder {
         this.closingTerms = closingTerms;
         this.stuck = stuck;
         this.planning = planning;
+        this.features = features;
         this.plannedNanos = context.nanos();
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.outputSizes = new OutputSizes(context);
@@ -186,7 +190,8 @@ public final class StatusBuilder {
                 problems(workers, unowned),
                 List.copyOf(state.history()),
                 unowned,
-                state.remedies().skipped());
+                state.remedies().skipped(),
+                Optional.of(features.get()));
     }
 
     private JobStatus.Stage stageOf(int number) {

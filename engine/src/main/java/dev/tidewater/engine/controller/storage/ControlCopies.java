@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * while no range is on its way to a new owner and no savepoint is under way, so that the journal shows whatever has happened since.
  */
 public final class ControlCopies {
-    private static final WireFormat<ControlEvent.Restated> FORMAT = new WireFormat<>(ControlEvent.Restated.class, 1);
+    private static final WireFormat<ControlEvent.Restated> FORMAT =
+            WireFormat.leveled(ControlEvent.Restated.class, 1, Map.of());
 
     private final LeaderContext context;
     private final ControlState state;
@@ -91,7 +92,7 @@ public final class ControlCopies {
         String name = prefix + "%019d".formatted(restated.version());
         ObjectStore store = context.ports().store();
         Tasks.Task<Result.Done> task = () -> {
-            byte[] bytes = FORMAT.encode(restated);
+            byte[] bytes = FORMAT.encodeAt(restated.requiredLevel(), restated);
             store.upload(name, new OneFile(bytes), bytes.length);
             store.deleteAll(List.copyOf(store.sizes(prefix).headMap(name).keySet()));
             return Result.Done.DONE;

@@ -128,7 +128,7 @@ public final class Catalog {
 
     /** Stores a manifest under any name, as an import does with each shard's share of one. */
     public void putManifest(String name, Savepoint savepoint) throws IOException {
-        byte[] body = Savepoint.FORMAT.encode(savepoint);
+        byte[] body = Savepoint.FORMAT.encodeAt(savepoint.featureLevel(), savepoint);
         // A store does not say how long an object is.
         put(
                 name,

@@ -8,6 +8,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
  * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
  * @param publisher empty if it was taken by a build that did not keep this; an import has at most the sizes
  * @param timeless the records that hung as their time was read, and that some parts may have passed without it
+ * @param featureLevel the highest whose features it may hold, and so the lowest that a job can start from it at
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -36,9 +38,10 @@ public record Savepoint(
         @Field(6) List<JobSchema> writers,
         @Field(7) List<Checkpoint> parts,
         @Field(70) Optional<Publisher> publisher,
-        @Field(140) List<Timeless> timeless) {
+        @Field(140) List<Timeless> timeless,
+        @Field(value = 220, optional = true) int featureLevel) {
     public static final WireFormat<Savepoint> FORMAT =
-            new WireFormat<>(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
+            WireFormat.leveled(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
     public Savepoint(
             SavepointId id,
@@ -49,7 +52,17 @@ public record Savepoint(
             List<JobSchema> writers,
             List<Checkpoint> parts,
             Optional<Publisher> publisher) {
-        this(id, job, label, takenMillis, inputs, writers, parts, publisher, List.of());
+        this(
+                id,
+                job,
+                label,
+                takenMillis,
+                inputs,
+                writers,
+                parts,
+                publisher,
+                List.of(),
+                FeatureLevels.OF_THIS_BUILD.max());
     }
 
     /** Of a job about whose results nothing is known. */

@@ -426,7 +426,7 @@ public final class Committer {
 
         Optional<Commit> carrying = carryIfDue(commit);
         Commit written = carrying.orElse(commit);
-        byte[] record = JournalRecord.FORMAT.encode(written, payloadBytes(written));
+        byte[] record = JournalRecord.FORMAT.encodeAt(facilities.features().level(), written, payloadBytes(written));
         recoveryPoints.onSealed(record.length);
         facilities.tally().journalBytes += record.length;
         AbsenceProof sent = AbsenceProof.now(facilities.ports());

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
@@ -17,6 +18,7 @@ public record TermContext(
         Settings settings,
         String instance,
         Admission admission,
+        FeatureGate features,
         RpcEndpoint exchange,
         CacheBudget memory,
         LocalSstFiles shelf,
@@ -39,6 +41,7 @@ public record TermContext(
                 settings,
                 layout.instance(),
                 admission,
+                new FeatureGate(layout.featureLevel()),
                 exchange,
                 new CacheBudget(settings.cacheBytes()),
                 shelf,

@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.ports.SimKafka;
@@ -61,6 +62,7 @@ public final class Cluster {
     private final SimStore store;
     private final SimNetwork network;
     private final Job job;
+    private final FleetLevels levels;
     private final List<Machine> controllers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
     private final Map<Long, String> buildsByNonce = new HashMap<>();
@@ -93,6 +95,7 @@ public final class Cluster {
         this.network = new SimNetwork(world);
         this.job = jobWhen.apply(() -> breakages > 0);
         this.controllersJob = job;
+        this.levels = new FleetLevels(world);
         this.builds = () -> new Build(job, "", why -> {
             throw new Violation("P11", why);
         });
@@ -110,6 +113,9 @@ public final class Cluster {
         kafka.grow(TOPICS.journal(), world.dice().between(1, 4));
         for (int i = 1; i <= scenario.controllers(); i++) {
             controllers.add(new Machine(world, "c" + i, null));
+        }
+        if (world.raisesLevel()) {
+            levels.raiseWithin(scenario.stormNanos() / 2, this::connect);
         }
     }
 
@@ -160,7 +166,8 @@ public final class Cluster {
                                             controllerAddresses(),
                                             origin,
                                             scaling,
-                                            site)
+                                            site,
+                                            levels.ofController(machine))
                                     .client()
                             : startWorker(machine, id, ports, build));
         });
@@ -180,7 +187,15 @@ public final class Cluster {
     }
 
     private Client startWorker(Machine machine, String id, Ports ports, Build build) {
-        WorkerInfo info = new WorkerInfo(id, ports.network().address(), "http://" + machine, machine.lives(), "/data");
+        FeatureLevels supported = levels.ofWorker(machine);
+        WorkerInfo info = new WorkerInfo(
+                id,
+                ports.network().address(),
+                "http://" + machine,
+                machine.lives(),
+                "/data",
+                supported.min(),
+                supported.max());
         SimLoop loop = machine.loop();
         long warmNanos = world.timeline().now() + warmUpNanos;
         Runnable exit = () -> loop.run(() -> {
@@ -284,6 +299,25 @@ public final class Cluster {
     /** Sets the code of each controller that starts from now on. */
     public void deployControllers(Job code) {
         controllersJob = code;
+    }
+
+    /** Controllers that start from now on have {@code --feature-level}. */
+    public void pinFeatureLevel(int level) {
+        levels.pin(level);
+    }
+
+    public void unpinFeatureLevel() {
+        levels.unpin();
+    }
+
+    /** Sets the build of Tidewater itself, by the levels that it supports, for each process that starts from now on. */
+    public void installTidewater(Function<Machine, FeatureLevels> supported) {
+        levels.install(supported);
+    }
+
+    /** Whether the job has had every feature all along. */
+    public boolean startedAtLatestLevel() {
+        return levels.startedAtLatest();
     }
 
     /** Boots every machine as part of a new job. */

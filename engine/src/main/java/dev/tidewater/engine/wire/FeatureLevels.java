@@ -1,0 +1,27 @@
+package dev.tidewater.engine.wire;
+
+import java.util.Optional;
+
+/** The feature levels that one build of Tidewater can run a job at, both ends included. Level 0 is the formats of commit f82a90be. */
+public record FeatureLevels(@Field(1) int min, @Field(2) int max) {
+    public static final FeatureLevels OF_THIS_BUILD = new FeatureLevels(0, 1);
+
+    public boolean includes(int level) {
+        return min <= level && level <= max;
+    }
+
+    /** Why a node with these levels must stay out of a job at that level, and what to do, if it must. */
+    public Optional<String> obstacleAt(int level) {
+        if (includes(level)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "its build of Tidewater supports feature %s, but the job is at level %d. Start it with a build that supports level %d"
+                        .formatted(this, level, level));
+    }
+
+    @Override
+    public String toString() {
+        return min == max ? "level " + min : "levels " + min + " to " + max;
+    }
+}
