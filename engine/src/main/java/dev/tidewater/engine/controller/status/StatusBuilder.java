@@ -60,9 +60,10 @@ public final class StatusBuilder {
     private final Trends trends;
     private final SettingsWatch topicSettings;
     private final OutputSizes outputSizes;
-    private final List<Supplier<List<String>>> causes = new ArrayList<>();
+    private final Supplier<List<String>> causes;
     private long plannedNanos;
 
+    /** @param causes gives the problems that explain others, and so come first */
     public StatusBuilder(
             LeaderContext context,
             HeartbeatTracker roster,
@@ -70,6 +71,7 @@ public final class StatusBuilder {
             ClosingTerms closingTerms,
             StuckWorkers stuck,
             Planning planning,
+            Supplier<List<String>> causes,
             Supplier<FeatureStatus> features) {
         this.context = context;
         this.state = context.state();
@@ -79,6 +81,7 @@ public final class StatusBuilder {
         this.stuck = stuck;
         this.planning = planning;
         this.features = features;
+        this.causes = causes;
         this.plannedNanos = context.nanos();
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.outputSizes = new OutputSizes(context);
@@ -87,13 +90,7 @@ public final class StatusBuilder {
         this.trends = new Trends(context, roster, ranges);
     }
 
-    /** Adds problems that explain others, and so come first. */
-    public void alsoReport(Supplier<List<String>> source) {
-        causes.add(source);
-    }
-
     public void start() {
-
         progress.start();
         trends.start();
         outputSizes.start();
@@ -237,8 +234,7 @@ public final class StatusBuilder {
 
     /** Causes come first, and then what follows from them. */
     private List<String> problems(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
-        List<String> problems = new ArrayList<>();
-        causes.forEach(source -> problems.addAll(source.get()));
+        List<String> problems = new ArrayList<>(causes.get());
         context.decisions().problem().ifPresent(why -> problems.add("the controller " + why));
         List<String> obstacles = obstaclesToNewWorkers(workers, unowned);
         problems.addAll(obstacles);
