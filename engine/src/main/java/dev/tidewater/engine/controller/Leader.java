@@ -11,12 +11,14 @@ import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.Assignments;
 import dev.tidewater.engine.controller.membership.Challenges;
 import dev.tidewater.engine.controller.membership.ClosingTerms;
+import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.membership.FailureDetector;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.controller.remedies.EarlierReceipts;
+import dev.tidewater.engine.controller.remedies.FeatureLevelRaiser;
 import dev.tidewater.engine.controller.remedies.HungCalls;
 import dev.tidewater.engine.controller.remedies.JournalReplacer;
 import dev.tidewater.engine.controller.remedies.LostTails;
@@ -84,9 +86,16 @@ final class Leader implements RpcEndpoint.Handler {
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
+    private final FeatureLevelRaiser levels;
     private final Parts parts = new Parts();
 
-    private Leader(LeaderContext unguarded, JobId id, Scaling scaling, Site site, long generation) {
+    private Leader(
+            LeaderContext unguarded,
+            JobId id,
+            Scaling scaling,
+            Site site,
+            ControllerPoll controllers,
+            long generation) {
         this.id = id;
         StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
         this.context = unguarded.withPorts(guard.ports());
@@ -112,6 +121,7 @@ final class Leader implements RpcEndpoint.Handler {
         this.earlierReceipts = new EarlierReceipts(context);
         this.lostTails = new LostTails(context, closingTerms, earlierReceipts);
         this.repeats = new RepeatedResults(context);
+        this.levels = new FeatureLevelRaiser(context, controllers, copies);
         this.remedies = new Remedies(
                 context,
                 roster,
@@ -122,9 +132,11 @@ final class Leader implements RpcEndpoint.Handler {
                 new StoreAcceptor(guard, markers),
                 lostTails,
                 repeats,
-                journalReplacer);
+                journalReplacer,
+                levels);
         TableWaits tableWaits = new TableWaits(context, roster);
-        this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning, parts::problems);
+        this.overview = new StatusBuilder(
+                context, roster, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
         this.replies = new DurableReplies(context, overview);
 
         // A problem that explains others is listed before them.
@@ -150,10 +162,12 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
+        parts.onStart(levels::start).onTick(levels::tick);
     }
 
-    static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
-        Leader leader = new Leader(context, id, scaling, site, generation);
+    static Leader start(
+            LeaderContext context, JobId id, Scaling scaling, Site site, ControllerPoll controllers, long generation) {
+        Leader leader = new Leader(context, id, scaling, site, controllers, generation);
         context.decisions().beforeEach(event -> {
             leader.copies.onEvent(event);
             leader.overview.onEvent(event);
@@ -224,6 +238,7 @@ final class Leader implements RpcEndpoint.Handler {
                 decisions.whenConfirmed(() -> reply.accept(saves));
             }
             case Request.Describe _ -> replies.describe(reply);
+            case Request.DescribeLevels _ -> reply.accept(new Response.Levels(levels.own()));
             case Request.Preview(Command command) -> reply.accept(new Response.Decided(planning.preview(command)));
             case Request.Observe(long lastMillis) -> replies.observe(lastMillis, reply);
             case Request.Order order ->

@@ -87,7 +87,8 @@ class StageProgressTest {
                                 List.of(),
                                 List.of(),
                                 List.of(),
-                                List.of()),
+                                List.of(),
+                                Optional.empty()),
                         NOW)
                 .getLast();
     }
