@@ -5,13 +5,18 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus.Phase;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.node.document.Capacity;
+import dev.tidewater.node.document.Features;
 import dev.tidewater.node.document.StageProgress;
 import dev.tidewater.node.document.Status;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
 final class StatusReport {
@@ -39,6 +44,7 @@ final class StatusReport {
         if (!status.capacity().policy().equals(Scaling.MANUAL.describe())) {
             text.append(sizing(status.capacity()));
         }
+        status.features().ifPresent(features -> text.append(levels(features)));
         text.append("Kafka %s, HTTP %s, controller %s\n\n"
                 .formatted(status.bootstrap(), status.http(), status.controller()));
         text.append(workers(status));
@@ -64,6 +70,24 @@ final class StatusReport {
                         capacity.next()
                                 .map(next -> "; " + next.workers() + " from " + next.at())
                                 .orElse(""));
+    }
+
+    private static String levels(Features features) {
+        Map<String, List<String>> bySupport = new TreeMap<>();
+        Stream.concat(features.controllers().stream(), features.workers().stream())
+                .forEach(node -> bySupport
+                        .computeIfAbsent(
+                                node.supported().map(String::valueOf).orElse("no answer"), _ -> new ArrayList<>())
+                        .add(node.name()));
+        StringBuilder text = new StringBuilder("Feature level " + features.level());
+        features.waiting().ifPresent(why -> text.append(": " + why));
+        if (bySupport.size() == 1) {
+            return text + ". Every node supports "
+                    + bySupport.keySet().iterator().next() + ".\n";
+        }
+        text.append(".\n");
+        bySupport.forEach((levels, nodes) -> text.append("  " + levels + ": " + String.join(", ", nodes) + "\n"));
+        return text.toString();
     }
 
     private static Table workers(Status status) {
@@ -102,15 +126,31 @@ final class StatusReport {
                 || status.stages().getFirst().waitsFor().isPresent();
     }
 
+    /** For example {@code p0-p3,p9}. */
+    private static String partitionsOf(StageProgress stage, Status status) {
+        BitSet ids = new BitSet();
+        Stream.concat(
+                        status.workersAndSpares().stream().flatMap(worker -> worker.ranges().stream()),
+                        status.unowned().stream())
+                .filter(range -> range.stage().equals(stage.name()))
+                .forEach(range -> ids.set(range.partition()));
+        StringJoiner text = new StringJoiner(",");
+        for (int first = ids.nextSetBit(0); first >= 0; first = ids.nextSetBit(ids.nextClearBit(first))) {
+            int last = ids.nextClearBit(first) - 1;
+            text.add("p" + first + (last == first ? "" : "-p" + last));
+        }
+        return text.toString();
+    }
+
     private static Table stages(Status status) {
         Table table =
                 new Table(5, "STAGE", "TOPIC", "RANGES", "WATERMARK", "WAITS FOR", "BEHIND", "LATE", "EVENTS/S", "LAG");
         for (StageProgress stage : status.stages()) {
-            int last = stage.firstPartition() + stage.partitions() - 1;
+
             table.add(
                     stage.name(),
                     stage.topic(),
-                    "p" + stage.firstPartition() + (stage.partitions() == 1 ? "" : "-p" + last),
+                    partitionsOf(stage, status),
                     stage.waitsFor().isEmpty()
                             ? "-"
                             : stage.watermark().map(StatusReport::time).orElse("none yet"),
