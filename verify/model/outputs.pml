@@ -20,6 +20,7 @@ mtype = {
     stampByBrokersClock,      // without it: exactlyOnceInOrder
     shortcutOnlyIfNeverSent,  // without it: exactlyOnceInOrder
     waivedCommitIsNoEvidence, // without it: exactlyOnceInOrder
+    bindToConnection,         // without it: exactlyOnceInOrder
     nameTheTopicsId           // without it: exactlyOnceInOrder
 }
 
@@ -282,6 +283,12 @@ inline recreate() {
     deleted = ALL
 }
 
+// An emptied partition also forgets at once when its broker restarts or it is reassigned. No earlier connection leads there: see leaders.pml.
+inline restartEmptied() {
+    refuseEarlierBatches(has(bindToConnection), true);
+    deleted = ALL
+}
+
 inline read(sequence) {
     if
     // A record that comes after later ones must be part of a resend.
@@ -315,6 +322,7 @@ end:
     :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = ALL }
     :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = deleted | bitOf(length - 1) }
     :: d_step { faults > 0 && mayForget -> faults--; recreate() }
+    :: d_step { faults > 0 && mayForget -> faults--; restartEmptied() }
     // Stamps from a clock that is ahead still look young when a copy is forgotten.
     :: d_step { faults > 0 && mayForget && senderSkewed -> forgotten = length }
     :: d_step { faults > 0 && !senderSkewed && !has(stampByBrokersClock) -> faults--; senderSkewed = true }

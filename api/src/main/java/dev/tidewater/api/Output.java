@@ -2,8 +2,15 @@ package dev.tidewater.api;
 
 import java.util.regex.Pattern;
 
-/** A topic that a stage writes. */
-public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec, Kind kind) {
+/**
+ * A topic that a stage writes.
+ *
+ * @param hasIds see {@link #withIds}
+ */
+public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec, Kind kind, boolean hasIds) {
+    /** The header that holds a record's id, in an output {@linkplain #withIds with ids}. */
+    public static final String ID_HEADER = "tidewater-id";
+
     private static final Pattern INTERNAL_NAME = Pattern.compile("[A-Za-z0-9_-]{1,100}");
 
     /** Who reads an output, and what of it. */
@@ -18,16 +25,20 @@ public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec,
             throw new IllegalArgumentException(
                     "'" + topic + "' cannot name an internal topic; use up to 100 letters, digits, '-' and '_'");
         }
+        if (kind == Kind.INTERNAL && hasIds) {
+            throw new IllegalArgumentException("'" + topic
+                    + "' lies between stages, whose reader would count a repeat twice; leave out withIds()");
+        }
     }
 
     /** An output that gets every record. */
     public static <K, V> Output<K, V> appends(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return new Output<>(topic, keyCodec, valueCodec, Kind.APPENDS);
+        return new Output<>(topic, keyCodec, valueCodec, Kind.APPENDS, false);
     }
 
     /** An output whose readers want only each key's latest value. */
     public static <K, V> Output<K, V> upserts(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return new Output<>(topic, keyCodec, valueCodec, Kind.UPSERTS);
+        return new Output<>(topic, keyCodec, valueCodec, Kind.UPSERTS, false);
     }
 
     /**
@@ -37,7 +48,19 @@ public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec,
      * <p>What one key emits arrives in the order emitted. What different keys emit may arrive in any order.
      */
     public static <K, V> Output<K, V> internal(String name, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return new Output<>(name, keyCodec, valueCodec, Kind.INTERNAL);
+        return new Output<>(name, keyCodec, valueCodec, Kind.INTERNAL, false);
+    }
+
+    /**
+     * Declares that every reader of this topic drops a record whose id it has seen. Each record then has an id in the header
+     * {@value #ID_HEADER}. When Kafka has deleted all that shows whether some records were written, the job sends them again by itself,
+     * where any other output waits for an operator.
+     *
+     * <p>An id is the text {@code WRITER-NUMBER}. In each partition a writer's numbers rise, so a reader needs to keep only the highest
+     * of each writer. A job that starts from a savepoint gives new ids to the results that it computes again.
+     */
+    public Output<K, V> withIds() {
+        return new Output<>(topic, keyCodec, valueCodec, kind, true);
     }
 
     /** Whether a record may be left out when a later one for the same key is committed with it. */

@@ -47,6 +47,8 @@ final class Connection {
     private final Deque<Call> queue = new ArrayDeque<>();
     private final Visits visits;
     private @Nullable KafkaChannel usedOn;
+    private @Nullable KafkaChannel opened;
+    private long openedNanos;
     private @Nullable Call inFlight;
     private boolean dialling;
     private boolean connected;
@@ -77,6 +79,21 @@ final class Connection {
     long waitedMillis() {
         Call oldest = inFlight != null ? inFlight : queue.peek();
         return oldest == null ? 0 : timers.nowMillis() - oldest.madeMillis();
+    }
+
+    /** Says that the present socket leads to a broker that has been up from now on. Only {@link PublishSockets} keeps track of that. */
+    void markOpen() {
+        opened = selector.channel(node.idString());
+        openedNanos = System.nanoTime();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isOpen() {
+        return opened != null && opened == selector.channel(node.idString());
+    }
+
+    boolean isOpenSince(long nanos) {
+        return isOpen() && nanos - openedNanos > 0;
     }
 
     void warm() {
@@ -189,7 +206,10 @@ final class Connection {
         if (response.hasResponse()) {
             pace.waited(activeMillis - sentMillis);
             int throttleMillis = response.responseBody().throttleTimeMs();
-            if (pace.onAnswer(activeMillis, throttleMillis) < throttleMillis) {
+            // Metadata counts towards no quota of bytes, so an answer with no pause does not show that one has been
+            // lifted.
+            boolean showsPace = throttleMillis > 0 || call.request().apiKey() != ApiKeys.METADATA;
+            if (showsPace && pace.onAnswer(activeMillis, throttleMillis) < throttleMillis) {
                 // The broker reads nothing more from this socket until its whole pause is over.
                 client.close(node.idString());
                 connected = false;

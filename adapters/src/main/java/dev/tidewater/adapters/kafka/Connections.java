@@ -42,7 +42,7 @@ final class Connections implements AutoCloseable {
     private static final long STALL_MILLIS = 500;
     private static final long GRUDGE_MILLIS = 5000;
 
-    private record Slot(Endpoint broker, Lane lane, int index) {}
+    private record Slot(Endpoint broker, Lane lane) {}
 
     private final Metrics metrics = new Metrics();
     private final ClientSettings settings;
@@ -53,7 +53,7 @@ final class Connections implements AutoCloseable {
     private final Timers timers;
     private final ApiVersions versions = new ApiVersions();
     private final Visits visits = new Visits(versions);
-    private final Map<Slot, Connection> bySlot = new HashMap<>();
+    private final Map<Slot, List<Connection>> bySlot = new HashMap<>();
     private final Map<Endpoint, Map<Lane, Pace>> paces = new HashMap<>();
     private final List<Connection> byId = new ArrayList<>();
     private final Set<Connection> busy = new LinkedHashSet<>();
@@ -143,7 +143,6 @@ final class Connections implements AutoCloseable {
         send(broker, lane, request, timeoutMillis, () -> false, responseType, then);
     }
 
-    /** @param expired is asked when the socket is ready, and if it says so the request fails without being sent */
     <R extends AbstractResponse> void send(
             Endpoint broker,
             Lane lane,
@@ -152,8 +151,20 @@ final class Connections implements AutoCloseable {
             BooleanSupplier expired,
             Class<R> responseType,
             Consumer<Result<R>> then) {
+        sendOn(choose(broker, lane), lane, request, timeoutMillis, expired, responseType, then);
+    }
+
+    /** @param expired is asked when the socket is ready, and if it says so the request fails without being sent */
+    <R extends AbstractResponse> void sendOn(
+            Connection connection,
+            Lane lane,
+            AbstractRequest.Builder<?> request,
+            int timeoutMillis,
+            BooleanSupplier expired,
+            Class<R> responseType,
+            Consumer<Result<R>> then) {
         long now = timers.nowMillis();
-        Connection connection = choose(broker, lane);
+        Endpoint broker = connection.broker();
         connection.add(new Connection.Call(request, now, timeoutMillis, expired, result -> {
             switch (result) {
                 case Result.Ok<AbstractResponse>(AbstractResponse response) -> {
@@ -175,7 +186,7 @@ final class Connections implements AutoCloseable {
     }
 
     void warm(Endpoint broker, Lane lane) {
-        connection(new Slot(broker, lane, 0)).warm();
+        all(broker, lane).getFirst().warm();
     }
 
     /** Stops waiting for a broker that the cluster has given up on. */
@@ -227,19 +238,24 @@ final class Connections implements AutoCloseable {
         metrics.close();
     }
 
-    private Connection choose(Endpoint broker, Lane lane) {
-        Connection connection = connection(new Slot(broker, lane, 0));
-        for (int index = 1; index < lane.width && !connection.isIdle(); index++) {
-            connection = connection(new Slot(broker, lane, index));
-        }
-        return connection;
+    /** A lane's connections to a broker, whether or not they have been dialled. */
+    List<Connection> all(Endpoint broker, Lane lane) {
+        return bySlot.computeIfAbsent(new Slot(broker, lane), _ -> {
+            int first = byId.size();
+            for (int id = first; id < first + lane.width; id++) {
+                byId.add(new Connection(client, selector, pace(broker, lane), timers, visits, broker, id));
+            }
+            return List.copyOf(byId.subList(first, byId.size()));
+        });
     }
 
-    private Connection connection(Slot slot) {
-        return bySlot.computeIfAbsent(slot, unused -> {
-            byId.add(new Connection(
-                    client, selector, pace(slot.broker(), slot.lane()), timers, visits, slot.broker(), byId.size()));
-            return byId.getLast();
-        });
+    private Connection choose(Endpoint broker, Lane lane) {
+        List<Connection> all = all(broker, lane);
+        for (Connection connection : all) {
+            if (connection.isIdle()) {
+                return connection;
+            }
+        }
+        return all.getLast();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.Binding;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.LateCopy;
@@ -45,7 +46,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final ClusterRequests cluster;
     private final SettingsChecks settings;
     private final OutputGuards guards;
-    private final LeaderClocks leaderClocks;
+    private final BoundWrites boundWrites;
     private final PartitionProbes probes;
     private final ProducerFences fences;
     private final IoThread io;
@@ -66,7 +67,12 @@ public final class KafkaLog implements Log, AutoCloseable {
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
         guards = new OutputGuards(brokers, connections, statedExpiry);
-        leaderClocks = new LeaderClocks(routes, connections, guards, clock, timers);
+        boundWrites = new BoundWrites(
+                routes,
+                new PublishSockets(routes, connections, timers),
+                new LeaderClocks(routes, connections, guards, clock, timers),
+                publishes,
+                clock);
         probes = new PartitionProbes(brokers, connections, timers, settings);
         fences = new ProducerFences(connections);
         io = new IoThread(loop, timers, connections, this::dispatch);
@@ -203,7 +209,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         Consumer<Result<Optional<String>>> answer = io.onLoop(then);
         io.submit(() -> guards.guard(topic, mayChange, result -> {
             if (result instanceof Result.Ok<Optional<String>>(Optional<String> problem) && problem.isEmpty()) {
-                leaderClocks.readAhead(topic);
+                boundWrites.prepareFor(topic);
             }
             answer.accept(result);
         }));
@@ -246,11 +252,6 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
-    public int lastEpochPublishedTo(Partition partition) {
-        return publishes.lastEpochWrittenTo(partition);
-    }
-
-    @Override
     public int tightBytes(int count, byte[] records) {
         return Batches.tightBytes(count, records);
     }
@@ -283,32 +284,19 @@ public final class KafkaLog implements Log, AutoCloseable {
             byte[] records,
             Compression compression,
             long stampMillis,
-            LongSupplier ageNanos,
+            Binding binding,
             Consumer<Result<Position>> then) {
         Moment made = clock.moment();
-        long evidenceNanos = made.nanos() - ageNanos.getAsLong();
-        Consumer<Result<Position>> answer = io.onLoop(result -> then.accept(result.map(first -> first.plus(count))));
-        Consumer<Result<Position>> unsent = result -> answer.accept(Writes.unsent(result));
-        Consumer<Leader> send = leader -> leaderClocks.limit(
-                leader,
+        BoundWrites.Batch batch = new BoundWrites.Batch(
+                partition,
+                records.length,
+                stamp -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stamp),
                 stampMillis,
-                evidenceNanos,
-                Answers.onOk(
-                        unsent,
-                        stamp -> publishes.add(
-                                partition,
-                                leader,
-                                records.length,
-                                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stamp),
-                                () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
-                                result -> {
-                                    if (result instanceof Result.Failed<Position> failed
-                                            && failed.fault() == Result.Fault.STAMP_REFUSED) {
-                                        leaderClocks.onStampRefused(leader);
-                                    }
-                                    answer.accept(result);
-                                })));
-        io.submitAfterStep(() -> routes.find(partition, Answers.onOk(unsent, send)));
+                made,
+                made.nanos() - binding.evidenceAgeNanos().getAsLong(),
+                binding.floor().leaderEpoch());
+        Consumer<Result<Position>> answer = io.onLoop(result -> then.accept(result.map(first -> first.plus(count))));
+        io.submitAfterStep(() -> boundWrites.add(batch, answer));
     }
 
     /** If the broker does not remember the id, it takes as long as reading the records does. */

@@ -36,6 +36,9 @@ public final class NativeCompression {
                 .findFirst();
         directory.ifPresent(path ->
                 DIRECTORY_PROPERTIES.forEach(name -> System.getProperties().putIfAbsent(name, path.toString())));
+        // Netty loads its library for epoll later, and deletes the file by itself.
+        directory.ifPresent(path ->
+                System.getProperties().putIfAbsent("io.netty.native.workdir", String.valueOf(path.getParent())));
         problems().forEach(problem -> LOG.warn("Some records may be unreadable, since {}", problem));
         directory.ifPresent(NativeCompression::delete);
     }

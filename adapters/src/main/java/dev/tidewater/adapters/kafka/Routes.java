@@ -84,6 +84,17 @@ final class Routes {
         waiters.add(new Waiter(partition, timers.nowMillis() + LEADER_WAIT_MILLIS, then));
     }
 
+    /** Asks the broker at the other end of one of the sockets for outputs. */
+    void refreshOn(Connection socket, Consumer<Result<Result.Done>> then) {
+        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.copyOf(topics), false);
+        Consumer<Result<MetadataResponse>> answer = Answers.onOk(watching(then), response -> {
+            learnLeaders(response);
+            then.accept(Answers.DONE);
+        });
+        connections.sendOn(
+                socket, Lane.PUBLISH, request, Connections.TIMEOUT_MILLIS, () -> false, MetadataResponse.class, answer);
+    }
+
     /** One of a topic's partitions for each broker that is known to lead any. It is the last, which a journal is least likely to use. */
     List<Leader> leadersOf(String topic) {
         Map<Endpoint, Leader> last = new HashMap<>();
@@ -160,10 +171,7 @@ final class Routes {
     private void learn(List<String> asked, Result<MetadataResponse> result) {
         asking = false;
         if (result instanceof Result.Ok<MetadataResponse>(MetadataResponse response)) {
-            members = brokers.update(response.data());
-            response.data().topics().forEach(this::learnTopic);
-            replaced.forEach(broker -> connections.abandon(broker, "is late, and has been replaced as a leader"));
-            replaced.clear();
+            learnLeaders(response);
         }
         List<Waiter> waiting = List.copyOf(waiters);
         waiters.clear();
@@ -184,6 +192,13 @@ final class Routes {
                 waiter.then().accept(Answers.derive(result, response -> whyNone(waiter.partition(), response)));
             }
         }
+    }
+
+    private void learnLeaders(MetadataResponse response) {
+        members = brokers.update(response.data());
+        response.data().topics().forEach(this::learnTopic);
+        replaced.forEach(broker -> connections.abandon(broker, "is late, and has been replaced as a leader"));
+        replaced.clear();
     }
 
     private void learnTopic(MetadataResponseTopic topic) {

@@ -15,7 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +48,7 @@ final class Writes {
             int bytes,
             Supplier<MemoryRecords> batch,
             BooleanSupplier expired,
+            Predicate<Connection> mayUse,
             Fate fate,
             Consumer<Result<Position>> then) {}
 
@@ -74,9 +74,6 @@ final class Writes {
      */
     private final Map<Endpoint, Long> lingerUntilMillis = new HashMap<>();
 
-    /** By partition and topic id. A broker that tells no epoch may have any. */
-    private final Map<Partition, Integer> lastEpochs = new ConcurrentHashMap<>();
-
     Writes(Lane lane, Routes routes, Connections connections, BrokerClock clock, Timers timers) {
         this.timers = timers;
         this.lane = lane;
@@ -98,20 +95,23 @@ final class Writes {
             BooleanSupplier expired,
             Consumer<Result<Position>> then) {
         Consumer<Result<Position>> unrouted = lane == Lane.PUBLISH ? result -> then.accept(unsent(result)) : then;
-        routes.find(partition, Answers.onOk(unrouted, leader -> add(partition, leader, bytes, batch, expired, then)));
+        routes.find(
+                partition,
+                Answers.onOk(unrouted, leader -> add(partition, leader, bytes, batch, expired, _ -> true, then)));
     }
 
-    /** The same for a leader that has been found already. */
+    /** The same for a leader that has been found already, and a batch that only some connections may carry. */
     void add(
             Partition partition,
             Leader leader,
             int bytes,
             Supplier<MemoryRecords> batch,
             BooleanSupplier expired,
+            Predicate<Connection> mayUse,
             Consumer<Result<Position>> then) {
         Fate fate = new Fate();
         Consumer<Result<Position>> answer = lane == Lane.PUBLISH ? result -> then.accept(fate.explain(result)) : then;
-        Write write = new Write(partition, leader, bytes, batch, expired, fate, routes.watching(answer));
+        Write write = new Write(partition, leader, bytes, batch, expired, mayUse, fate, routes.watching(answer));
         waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>()).add(write);
     }
 
@@ -122,11 +122,6 @@ final class Writes {
                 : result;
     }
 
-    /** May be called on any thread. */
-    int lastEpochWrittenTo(Partition partition) {
-        return lastEpochs.getOrDefault(partition, Integer.MAX_VALUE);
-    }
-
     void dispatch() {
         waiting.forEach((broker, queue) -> {
             expire(queue);
@@ -135,14 +130,15 @@ final class Writes {
                 timers.wakeBy(untilMillis);
                 return;
             }
-            while (!queue.isEmpty() && connections.isFree(broker, lane)) {
-                send(
-                        broker,
-                        take(
-                                queue,
-                                Math.min(
-                                        REQUEST_BYTES,
-                                        connections.pace(broker, lane).requestBytes())));
+            int maxBytes =
+                    Math.min(REQUEST_BYTES, connections.pace(broker, lane).requestBytes());
+            for (Connection connection : connections.all(broker, lane)) {
+                if (!queue.isEmpty() && connection.isIdle() && connections.isFree(broker, lane)) {
+                    Map<Partition, Write> taken = take(queue, connection, maxBytes);
+                    if (!taken.isEmpty()) {
+                        send(connection, taken);
+                    }
+                }
             }
         });
         waiting.values().removeIf(Deque::isEmpty);
@@ -158,12 +154,13 @@ final class Writes {
     }
 
     /** A request holds at most one batch for a partition. */
-    private static Map<Partition, Write> take(Deque<Write> queue, int maxBytes) {
+    private static Map<Partition, Write> take(Deque<Write> queue, Connection connection, int maxBytes) {
         Map<Partition, Write> taken = new LinkedHashMap<>();
         long bytes = 0;
         for (Iterator<Write> each = queue.iterator(); each.hasNext() && bytes < maxBytes; ) {
             Write write = each.next();
-            if (taken.putIfAbsent(write.leader().partition(), write) == null) {
+            if (write.mayUse().test(connection)
+                    && taken.putIfAbsent(write.leader().partition(), write) == null) {
                 each.remove();
                 bytes += write.bytes();
             }
@@ -171,7 +168,8 @@ final class Writes {
         return taken;
     }
 
-    private void send(Endpoint broker, Map<Partition, Write> writes) {
+    private void send(Connection connection, Map<Partition, Write> writes) {
+        Endpoint broker = connection.broker();
         ProduceRequestData data = new ProduceRequestData()
                 .setAcks(ALL_IN_SYNC_REPLICAS)
                 .setTimeoutMs(connections.pace(broker, lane).brokerTimeoutMillis());
@@ -191,12 +189,12 @@ final class Writes {
             bytes += write.bytes();
         }
         data.topicData().addAll(topics.values());
-        connections.send(
-                broker,
+        connections.sendOn(
+                connection,
                 lane,
                 ProduceRequest.builder(data),
                 Connections.timeoutMillis(bytes),
-                () -> !leave(writes.values()),
+                () -> !leave(writes.values(), connection),
                 ProduceResponse.class,
                 result -> {
                     if (lane == Lane.PUBLISH && timers.nowMillis() - sentMillis > SLOW_ANSWER_MILLIS) {
@@ -215,15 +213,12 @@ final class Writes {
     }
 
     /** The connection asks this last of all, and sends the request if it says so. */
-    private boolean leave(Collection<Write> writes) {
-        boolean inTime = writes.stream().noneMatch(write -> write.expired().getAsBoolean());
+    private boolean leave(Collection<Write> writes, Connection connection) {
+        boolean inTime = writes.stream()
+                .allMatch(write ->
+                        !write.expired().getAsBoolean() && write.mayUse().test(connection));
         if (inTime) {
-            for (Write write : writes) {
-                write.fate().mayBeWritten = true;
-                Leader leader = write.leader();
-                lastEpochs.merge(
-                        leader.partitionWithId(), leader.epoch() < 0 ? Integer.MAX_VALUE : leader.epoch(), Math::max);
-            }
+            writes.forEach(write -> write.fate().mayBeWritten = true);
         }
         return inTime;
     }

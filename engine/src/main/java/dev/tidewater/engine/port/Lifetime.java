@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Ports that fall silent when the thing using them ends. A fenced term or controller is dropped whole, so none of its
@@ -292,7 +291,7 @@ public final class Lifetime {
                 byte[] records,
                 Compression compression,
                 long stampMillis,
-                LongSupplier ageNanos,
+                Binding binding,
                 Consumer<Result<Position>> then) {
             outer.log()
                     .publish(
@@ -303,13 +302,8 @@ public final class Lifetime {
                             records,
                             compression,
                             stampMillis,
-                            ageNanos,
+                            binding,
                             whileAlive(then));
-        }
-
-        @Override
-        public int lastEpochPublishedTo(Partition partition) {
-            return outer.log().lastEpochPublishedTo(partition);
         }
 
         @Override

@@ -3,7 +3,6 @@ package dev.tidewater.engine.port;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Publishes a job's results, and finds out which of them an output has.
@@ -41,12 +40,9 @@ public interface OutputLog {
             Consumer<Result<Position>> then);
 
     /**
-     * The same, with a stamp that is not ahead of the broker that gets the batch. A log whose brokers have clocks of their own lowers
-     * the stamp by a {@link LeaderClock}. If it had not read that clock by then, it sends nothing, and fails with
-     * {@link Result.Fault#OUTDATED} once it has.
-     *
-     * @param ageNanos how long ago the stamp was the time. The log asks during this call and after it has read its own clock, so that
-     *     no pause can make the stamp seem younger
+     * The same for a batch that is bound to one broker, and whose stamp is not ahead of that broker. A log whose brokers have clocks
+     * of their own lowers the stamp by a {@link LeaderClock}. If it had no connection or had not read that clock by the time of the
+     * evidence, it sends nothing, and fails with {@link Result.Fault#OUTDATED} once it has both. So it does under another leader epoch.
      */
     void publish(
             Partition partition,
@@ -56,11 +52,8 @@ public interface OutputLog {
             byte[] records,
             Log.Compression compression,
             long stampMillis,
-            LongSupplier ageNanos,
+            Binding binding,
             Consumer<Result<Position>> then);
-
-    /** No batch that this client has published to a partition, of a topic with this id, has left for a leader of a later epoch. */
-    int lastEpochPublishedTo(Partition partition);
 
     /**
      * The size of these records in a batch with {@link Log.Compression#TIGHT}, without the batch's header. A topic's limit applies to

@@ -37,7 +37,7 @@ public sealed interface Result<T> {
         BATCH_REFUSED,
         /** The batch's stamp is too far from the broker's time, either way. Nothing was written. */
         STAMP_REFUSED,
-        /** Only from {@link Log#publish}: the batch was not sent, and needs a stamp from after this answer. */
+        /** Only from {@link Log#publish}: the batch was not sent, and needs evidence and a floor from after this answer. */
         OUTDATED,
         /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
         REFUSED,

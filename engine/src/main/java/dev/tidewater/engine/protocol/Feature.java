@@ -22,6 +22,9 @@ public enum Feature {
     /** A result has an id in a header, and may be sent again when nothing shows whether it arrived. */
     OUTPUT_IDS(1),
 
+    /** No result is written below the floor in its commit, so a finisher trusts that floor across any elections. */
+    FIRM_FLOORS(1),
+
     /** Results carry the job's own headers, and may be tombstones. */
     WHOLE_RECORDS(1),
 

@@ -42,12 +42,29 @@ public record OutputDoubt(
         return kind != Kind.EVIDENCE_GONE;
     }
 
+    /** Whether the log is only shorter than the term's floors. The leader then logs a lower floor by itself, which risks no record. */
+    public boolean needsOnlyAFloor() {
+        return kind == Kind.EVIDENCE_GONE && records == 0;
+    }
+
+    /** Whether nothing is left to choose once an operator has accepted the loss. */
+    public boolean needsOnlyAcceptance() {
+        return kind == Kind.TAIL_LOST && records == 0;
+    }
+
     /** The cause and the way out, to follow the name of whoever is blocked. */
     public String describe() {
         String command = "'tidewater resume-output --topic " + partition.topic() + "'";
         String unknown =
                 "whether " + records + (records == 1 ? " record was" : " records were") + " written is unknown";
-        return "cannot publish to " + partition + ": " + detail
+        String cause = "cannot publish to " + partition + ": " + detail;
+        if (needsOnlyAFloor()) {
+            return cause + ". It goes on by itself, after a failover";
+        }
+        if (needsOnlyAcceptance()) {
+            return cause + ". To go on without them, run 'tidewater accept-loss', or " + command + " with --resend";
+        }
+        return cause
                 + switch (kind) {
                     case EVIDENCE_GONE -> ", so " + unknown + ". Run " + command + " with --resend or --skip";
                     case TAIL_LOST, OUT_OF_SEQUENCE ->

@@ -124,7 +124,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         JobTopology layout = first.layout();
         this.facilities = TermContext.open(ports, settings, topics, layout, first.admission(), exchange);
         this.link = new ControllerLink(facilities, worker.controllers(), this::heartbeatReport);
-        CommitDraft draft = new CommitDraft(job, layout);
+        CommitDraft draft = new CommitDraft(job, layout, first.admission().producerId(), facilities.features());
         LatencyLog pulse = new LatencyLog(facilities);
         Committer committer =
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));

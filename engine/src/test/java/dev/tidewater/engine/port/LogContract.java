@@ -184,6 +184,7 @@ public abstract class LogContract extends BasicLogContract {
         long end = extent(partition).end();
         long before = nowMillis();
 
+        Position floor = valueOf(this.<Position>settle(then -> ahead.estimateEnd(partition, then)));
         for (int sent = 0; sent < 2 && faultOf(answer) != null; sent++) {
             answer = settle(then -> ahead.publish(
                     partition,
@@ -193,7 +194,7 @@ public abstract class LogContract extends BasicLogContract {
                     record.toArray(),
                     Log.Compression.QUICK,
                     ahead.nowMillis(),
-                    () -> 0,
+                    new Binding(floor, () -> 0),
                     then));
         }
 
@@ -216,13 +217,26 @@ public abstract class LogContract extends BasicLogContract {
     }
 
     @Test
-    void aClientKnowsTheLeaderEpochThatItLastPublishedTo() {
+    void aBatchLeavesOnlyOnAConnectionThatIsOlderThanItsEvidenceAndForItsFloorsLeader() {
         Partition partition = newPartition();
+        Log client = logWithClockOffBy(Duration.ZERO);
+        Position floor = valueOf(this.<Position>settle(then -> client.estimateEnd(partition, then)));
+        Position earlierLeaders = new Position(floor.topicId(), floor.offset(), floor.leaderEpoch() - 1);
 
-        Position end = valueOf(publish(partition, newProducerId(), 0, "a"));
+        assertThat(faultOf(publishBound(client, partition, new Binding(floor, Duration.ofMinutes(1)::toNanos))))
+                .isEqualTo(Result.Fault.OUTDATED);
+        assertThat(faultOf(publishBound(client, partition, new Binding(earlierLeaders, () -> 0))))
+                .isEqualTo(Result.Fault.OUTDATED);
+        assertThat(valueOf(publishBound(client, partition, new Binding(floor, () -> 0))))
+                .isEqualTo(floor.plus(1));
+    }
 
-        assertThat(log().lastEpochPublishedTo(new Partition(partition.topic(), 0, end.topicId())))
-                .isEqualTo(end.leaderEpoch());
+    private Result<Position> publishBound(Log client, Partition partition, Binding binding) {
+        long producer = newProducerId();
+        ByteWriter record = new ByteWriter(64);
+        OutputRecords.write(record, new byte[1], new byte[1]);
+        return settle(then -> client.publish(
+                partition, producer, 0, 1, record.toArray(), Log.Compression.QUICK, client.nowMillis(), binding, then));
     }
 
     @Test

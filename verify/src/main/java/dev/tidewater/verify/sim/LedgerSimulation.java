@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.OutputRecords.Header;
 import dev.tidewater.engine.port.Partition;
@@ -8,6 +10,7 @@ import dev.tidewater.verify.sim.check.Audit;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.HealthChecker;
+import dev.tidewater.verify.sim.check.IdReader;
 import dev.tidewater.verify.sim.check.OrderChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.ProgressChecker;
@@ -35,6 +38,7 @@ import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +49,8 @@ final class LedgerSimulation extends Simulation {
     private enum Story {
         WHOLE,
         OUTPUTS,
+        OUTPUT_IDS,
+        MAINTENANCE,
         WORKING_SETS
     }
 
@@ -65,6 +71,7 @@ final class LedgerSimulation extends Simulation {
     private final TwinChecker twins;
     private final Losses losses;
     private final ResumptionChecker resumptions;
+    private final IdReader idReader = new IdReader(world.coverage());
     private final RequestChecker requests = new RequestChecker(world.coverage(), scenario::isIn);
 
     LedgerSimulation(long seed) {
@@ -76,6 +83,14 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.OUTPUTS);
     }
 
+    static LedgerSimulation ofOutputsWithIds(long seed) {
+        return new LedgerSimulation(seed, Story.OUTPUT_IDS);
+    }
+
+    static LedgerSimulation ofMaintenance(long seed) {
+        return new LedgerSimulation(seed, Story.MAINTENANCE);
+    }
+
     /** Goes straight to failovers that restore a saved working set, which few seeds of the whole story have. */
     static LedgerSimulation ofWorkingSets(long seed) {
         return new LedgerSimulation(seed, Story.WORKING_SETS);
@@ -84,7 +99,9 @@ final class LedgerSimulation extends Simulation {
     private LedgerSimulation(long seed, Story story) {
         super(seed, story == Story.WORKING_SETS ? Scenario::drawWithWorkingSets : Scenario::draw);
         this.story = story;
-        cluster = new Cluster(world, scenario);
+        cluster = story == Story.OUTPUT_IDS
+                ? new Cluster(world, scenario, this::jobWithIds)
+                : new Cluster(world, scenario);
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         nemesis = new Nemesis(world, scenario, cluster);
         operator = new Operator(world, scenario, cluster, nemesis::lastMove);
@@ -105,7 +122,8 @@ final class LedgerSimulation extends Simulation {
     void play() {
         switch (story) {
             case WHOLE -> playWhole();
-            case OUTPUTS -> playOnlyOutputs();
+            case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
+            case MAINTENANCE -> playOnlyMaintenance();
             case WORKING_SETS -> playOnlyFailovers();
         }
     }
@@ -129,14 +147,33 @@ final class LedgerSimulation extends Simulation {
         }
     }
 
+    private Job jobWithIds(BooleanSupplier broken) {
+        boolean alwaysBroken = scenario.onFailure() == OnFailure.DEAD_LETTER;
+        return Ledger.jobWithIds(
+                scenario.partitioner(), scenario.onFailure(), () -> alwaysBroken || broken.getAsBoolean());
+    }
+
     private void playOnlyOutputs() {
+        comeToRest();
+        harmOutputs();
+    }
+
+    /** A finisher trusts a floor only at the latest feature level, which some seeds have yet to reach. */
+    private void playOnlyMaintenance() {
+        comeToRest();
+        MaintenanceTrial trial = new MaintenanceTrial(world, scenario, cluster, senders, this::settleAndAudit);
+        for (int rounds = cluster.startedAtLatestLevel() ? 2 : 0; rounds > 0; rounds--) {
+            trial.moveEmptyOutputs();
+        }
+    }
+
+    private void comeToRest() {
         storm(Timeline.SECONDS);
         operator.stop();
         nemesis.stop();
         senders.stop();
         health.expectTrouble();
         settleAndAudit();
-        harmOutputs();
     }
 
     /** Kafka is far away, so a new owner has its runs well before the spans that it must read from a journal. */
@@ -160,16 +197,18 @@ final class LedgerSimulation extends Simulation {
     }
 
     private void checkOutput(Partition partition, long offset, Entry entry) {
-        LedgerResult.decode(partition, entry).ifPresent(result -> {
-            LOG.debug("{} has {}", partition, result);
-            if (entry.headers().contains(new Header("truncated", "true"))) {
-                world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
-            }
-            if (exactlyOnce.check(result, () -> isResent(partition, offset))) {
-                order.check(partition, result);
-                reads.check(result);
-            }
-        });
+        LedgerResult.decode(partition, entry)
+                .filter(_ -> !idReader.drops(partition, entry))
+                .ifPresent(result -> {
+                    LOG.debug("{} has {}", partition, result);
+                    if (entry.headers().contains(new Header("truncated", "true"))) {
+                        world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
+                    }
+                    if (exactlyOnce.check(result, () -> isResent(partition, offset))) {
+                        order.check(partition, result);
+                        reads.check(result);
+                    }
+                });
     }
 
     private boolean isResent(Partition partition, long offset) {

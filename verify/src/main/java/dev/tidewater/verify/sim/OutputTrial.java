@@ -48,8 +48,9 @@ final class OutputTrial {
      * @param settle waits for the job to catch up
      */
     void playRound(Runnable settle) {
-        switch (dice.below(5)) {
+        switch (dice.below(6)) {
             case 0 -> outliveASleeper();
+            case 5 -> wipeBehindAHeldBatch();
             case 1 -> {
                 cutBackUnderNewTerms(settle);
                 harmAmidFaults(0);
@@ -72,6 +73,16 @@ final class OutputTrial {
             troubles.recreateAllOnceQuiet();
             absence.end();
         }
+    }
+
+    /** A batch is still on its way, and its stamp is young, when the broker forgets the copy that a finisher has published. */
+    private void wipeBehindAHeldBatch() {
+        senders.touchEveryKey();
+        LongAbsence absence = new LongAbsence(world, cluster);
+        absence.beginUnnoticed();
+        world.timeline().runFor(2 * scenario.settings().failureTimeout().toNanos() + dice.uniform(0, 3 * SECONDS));
+        troubles.wipeAll();
+        absence.end();
     }
 
     /** New terms have learnt where the outputs end and have written nothing, so no producer state shows them the loss. */

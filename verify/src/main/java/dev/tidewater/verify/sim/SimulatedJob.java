@@ -9,6 +9,10 @@ enum SimulatedJob {
     LEDGER(LedgerSimulation::new),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
+    /** The same with ids on the results, and a reader that drops repeats by them. */
+    OUTPUT_IDS(LedgerSimulation::ofOutputsWithIds),
+    /** The ledger's emptied outputs are restarted and reassigned while nodes fail, and no operator is needed. */
+    MAINTENANCE(LedgerSimulation::ofMaintenance),
     /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */
     WORKING_SETS(LedgerSimulation::ofWorkingSets),
     /** Four stages, with timers, windows and re-keying. */

@@ -5,7 +5,6 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.journal.JournalRecord.Commit;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.journal.output.AbsenceProof;
@@ -252,11 +251,27 @@ class LateOutputTest {
         mend.run();
         world.timeline().runFor(5 * SECONDS);
 
-        if (recreated) {
-            assertThat(written).doesNotHaveDuplicates();
-        } else {
-            KnownBug.expectFailure("K23", "duplicate", () -> assertThat(written).doesNotHaveDuplicates());
-        }
+        assertThat(written).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aWorkerThatWasFrozenWithItsClocksSendsNothingOnANewConnection() {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        Ports zombiePorts = ports(zombieLoop);
+        Commit commit = commitAt(end());
+        Publisher zombie = ownPublisher(zombiePorts, AbsenceProof.now(zombiePorts), FENCED);
+        Runnable wake = zombieLoop.freezeWithItsClocks();
+        zombieLoop.run(() -> zombie.add(commit));
+        Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED)
+                .add(commit);
+        world.timeline().runFor(2 * SECONDS);
+
+        partition().trim(1);
+        partition().restartInTheSameEpoch();
+        wake.run();
+        world.timeline().runFor(5 * SECONDS);
+
+        assertThat(written).containsExactly("term's");
     }
 
     private void skipAndPublishTheSuccessors(Commit commit) {
@@ -361,7 +376,18 @@ class LateOutputTest {
         List.of("kept", "lost").forEach(this::produce);
         Commit commit = commitAt(end());
         partition().electUncleanly(1, (_, _) -> {});
-        ownPublisher(ports, AbsenceProof.now(ports), UNFENCED).add(commit);
+        // As a worker of a build that binds no batch to its floor's leader.
+        byte[] records = commit.outputs().getFirst().records();
+        ports.log()
+                .publish(
+                        OUTPUT,
+                        PRODUCER,
+                        0,
+                        1,
+                        records,
+                        Log.Compression.QUICK,
+                        ports.log().nowMillis(),
+                        _ -> {});
         world.timeline().runFor(LongAbsence.DURATION_NANOS);
 
         Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);

@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
@@ -224,12 +223,25 @@ class OutputOutagesTest extends StagedCounts {
             };
         });
 
-        KnownBug.expectFailure(
-                "L5",
-                "resume-output",
-                () -> assertThat(only(REJECTS).extent().end())
-                        .as("dead letters, with the problems %s", problems())
-                        .isEqualTo(2));
+        assertThat(only(REJECTS).extent().end())
+                .as("dead letters, with the problems %s", problems())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void anOutputThatRetentionHadEmptiedGetsThroughRestartsDuringWhichItsWorkerDies() {
+        rejectOneInAnOutage(true, topic -> {
+            Runnable mend = cluster.kafka().takeOffline(topic);
+            return () -> {
+                restart(cluster.workers());
+                only(topic).rebuildFromRecords();
+                only(topic).rebuildFromRecords();
+                mend.run();
+            };
+        });
+
+        assertThat(problems()).isEmpty();
+        assertThat(only(REJECTS).extent().end()).isEqualTo(2);
     }
 
     @Test
@@ -240,10 +252,11 @@ class OutputOutagesTest extends StagedCounts {
     }
 
     @Test
-    void aJobThatWasKilledUnderLoadGoesOnAlthoughRetentionHasEmptiedItsOutput() {
+    void aJobThatWasKilledUnderLoadAsksRatherThanRepeatWhatRetentionHasDeleted() {
         killUnderLoadAndStayDown(true);
 
-        KnownBug.expectFailure("L11", "resume-output", () -> assertRight(4));
+        assertRight(3);
+        assertThat(problems()).anyMatch(problem -> problem.contains("resume-output"));
     }
 
     private void rejectOneInAnOutage(boolean emptied, Function<String, Runnable> outage) {

@@ -21,14 +21,17 @@ class ReturningLeaderTest extends StagedCounts {
     private final List<Runnable> held = new ArrayList<>();
     private boolean losesWrites;
     private boolean losesSearches;
-    private int epoch;
-    private int lastEpochPublishedTo;
 
     @Test
     void aFloorDoesNotOutlastAnElectionIfARequestWentToAnEarlierLeader() {
         cluster.kafka().setMostStampAgeMillis(300_000);
         cluster.tap((_, ports) -> cut(ports));
         startAndCountTwo();
+        losesWrites = true;
+        send("key", "bad");
+        pass(2);
+        cluster.kafka().takeOffline(REJECTS).run();
+        // The first leader, whose connection lives on, gets only one of these.
         for (int i = 0; i < 2; i++) {
             only(REJECTS)
                     .produce(
@@ -38,17 +41,9 @@ class ReturningLeaderTest extends StagedCounts {
         }
         pass(60);
 
-        losesWrites = true;
-        send("key", "bad");
-        pass(2);
-        cluster.kafka().takeOffline(REJECTS).run();
-        epoch++;
-        pass(60);
-
         losesSearches = true;
         pass(30);
         assertThat(only(REJECTS).electUncleanly(1, (_, _) -> {})).isEqualTo(1);
-        epoch++;
         held.getFirst().run();
         pass(2);
         assertThat(only(REJECTS).extent().end()).isEqualTo(2);
@@ -70,11 +65,9 @@ class ReturningLeaderTest extends StagedCounts {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
                     String name = method.getName();
-                    if (name.equals("lastEpochPublishedTo")) {
-                        return lastEpochPublishedTo;
-                    }
+
                     if (losesWrites && name.equals("publish")) {
-                        lastEpochPublishedTo = epoch;
+
                         held.add(() -> deliver(arguments));
                     } else if (!losesSearches || !name.equals("traceProducer")) {
                         return method.invoke(ports.log(), arguments);

@@ -3,7 +3,9 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.adapters.runtime.Continuations;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
+import dev.tidewater.verify.sim.check.IdReader;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.Trace;
@@ -43,6 +45,28 @@ class SimulationTest {
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
+    }
+
+    @Test
+    void readersThatDropRepeatsByTheirIdsSeeEachResultOnce() {
+        Campaign campaign = Campaign.run(SimulatedJob.OUTPUT_IDS, 1, 50, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(campaign.coverage().count(IdReader.Mark.REPEAT_DROPPED_BY_ITS_ID))
+                .isPositive();
+    }
+
+    @Test
+    void routineWorkOnBrokersNeedsNoOperator() {
+        Campaign campaign = Campaign.run(SimulatedJob.MAINTENANCE, 1, 50, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(campaign.coverage().count(CoverageMark.FLOOR_TRUSTED_ACROSS_ELECTIONS))
+                .isPositive();
     }
 
     @Test

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** An output is emptied and moved while a copy of a batch is on its way. The repeat cannot be refused, but it must not be silent. */
+/** An output is emptied, and moved away and back, while a copy of a batch is on its way. The repeat cannot be refused, but it must not be silent. */
 class WipedOutputTest extends StagedCounts {
     /** What becomes of the worker whose request is held up. */
     enum Sender {
@@ -48,7 +48,7 @@ class WipedOutputTest extends StagedCounts {
     void theStatusNamesTheOffsetsOfARepeatUntilAnOperatorHasSeenThem(Sender sender) {
         holdACopyOfTheThird(sender);
         only(COUNTS.topic()).trim(3);
-        only(COUNTS.topic()).rebuildFromRecords();
+        only(COUNTS.topic()).leaveAndReturn();
         pass(20);
         assertThat(problems()).isEmpty();
 

@@ -22,6 +22,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
@@ -109,6 +110,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         this.commits = new CommitSequence(admission.term(), from.commit(), ports.witness());
         this.publisher =
                 Publisher.ofFencedTerm(ports, journal, admission.producerId(), context.decisions()::whenConfirmed);
+        publisher.trustFloorsIf(() -> state.layout().has(Feature.FIRM_FLOORS));
         this.finisher = new OutputRecovery(ports, journal, admission.term(), from, publisher, budget);
         this.fencing = new Backoff(ports.loop());
         context.state().layout().inputs().stream()

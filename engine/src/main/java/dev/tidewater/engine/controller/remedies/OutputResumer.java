@@ -2,10 +2,13 @@ package dev.tidewater.engine.controller.remedies;
 
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.LoggedTails;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.ClosingTerms;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
@@ -28,7 +31,11 @@ import java.util.stream.Collectors;
 final class OutputResumer {
     private static final int MAX_LISTED = 20;
 
-    private record Blocked(Member member, OutputDoubt doubt) {}
+    record Blocked(Member member, OutputDoubt doubt) {
+        Term term() {
+            return member.term();
+        }
+    }
 
     private final LeaderContext context;
     private final HeartbeatTracker roster;
@@ -62,8 +69,10 @@ final class OutputResumer {
         if (refusal.isPresent()) {
             then.accept(new Assessment.Refused(refusal.get()));
         } else if (lackingId.isEmpty()) {
-            then.accept(new Assessment.Possible(
-                    consequence(remedy, blocked), () -> blocked.forEach(it -> decide(remedy, it, newIds))));
+            then.accept(new Assessment.Possible(consequence(remedy, blocked), () -> {
+                blocked.forEach(it -> decide(remedy, it, newIds));
+                acceptIfOnlyLosses(blocked);
+            }));
         } else {
             context.ports().log().newProducerId(result -> {
                 switch (result) {
@@ -79,9 +88,14 @@ final class OutputResumer {
     }
 
     private List<Blocked> find(Remedy.ResumeOutput remedy) {
+        return findAll().stream()
+                .filter(each -> remedy.covers(each.doubt().partition()))
+                .toList();
+    }
+
+    List<Blocked> findAll() {
         return context.state().members().stream()
                 .flatMap(member -> doubtsOf(member).stream().map(doubt -> new Blocked(member, doubt)))
-                .filter(it -> remedy.covers(it.doubt().partition()))
                 .toList();
     }
 
@@ -150,10 +164,30 @@ final class OutputResumer {
         OutputDoubt doubt = blocked.doubt();
         Term term = blocked.member().term();
         long producerId = doubt.needsNewProducerId() ? Objects.requireNonNull(newIds.get(term)) : doubt.producerId();
-        long nextSequence = doubt.firstSequence() + (remedy.skip() ? doubt.records() : 0);
+        resume(blocked, producerId, remedy.skip() ? doubt.records() : 0);
+    }
+
+    /** The operator has been told that these tails stay lost, so they need no second remedy. Losses are accepted only all at once. */
+    private void acceptIfOnlyLosses(List<Blocked> blocked) {
+        LoggedTails tails = context.state().tails();
+        List<Partition> lost =
+                tails.lostOutputs().stream().map(Receipt::partition).toList();
+        List<Partition> told = blocked.stream()
+                .map(Blocked::doubt)
+                .filter(doubt -> doubt.kind() == Kind.TAIL_LOST)
+                .map(OutputDoubt::partition)
+                .toList();
+        if (!lost.isEmpty() && told.containsAll(lost) && tails.lostCommits().isEmpty()) {
+            context.decisions().decide(new ControlEvent.LossesAccepted(List.of()));
+        }
+    }
+
+    void resume(Blocked blocked, long producerId, long skippedRecords) {
+        OutputDoubt doubt = blocked.doubt();
+        long nextSequence = doubt.firstSequence() + skippedRecords;
         context.decisions()
                 .decide(new ControlEvent.OutputResumed(
-                        term, new Resumption(doubt.partition(), producerId, nextSequence, doubt.end())));
+                        blocked.term(), new Resumption(doubt.partition(), producerId, nextSequence, doubt.end())));
     }
 
     private static long recordsIn(List<Blocked> blocked) {

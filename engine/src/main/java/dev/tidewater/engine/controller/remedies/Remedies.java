@@ -28,6 +28,7 @@ public final class Remedies {
     private final RecordSkipper skipper;
     private final HungCalls hungCalls;
     private final OutputResumer resumer;
+    private final HarmlessDoubts harmlessDoubts;
     private final PartitionAdopter adopter;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
@@ -59,6 +60,7 @@ public final class Remedies {
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
         this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
+        this.harmlessDoubts = new HarmlessDoubts(context, roster, resumer);
         this.adopter = new PartitionAdopter(context, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
@@ -80,6 +82,7 @@ public final class Remedies {
 
     public void tick() {
         inputWatch.tick();
+        harmlessDoubts.tick();
         hungCalls.tick();
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (isSpent(applied)) {

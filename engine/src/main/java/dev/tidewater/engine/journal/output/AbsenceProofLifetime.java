@@ -16,6 +16,7 @@ final class AbsenceProofLifetime {
     private final Loop loop;
     private long keepsNanos = USUAL_NANOS;
     private boolean lastSearchWasSlow;
+    private boolean commitsAreInTime = true;
 
     /** When a slow commit counted, if no quick one has since. */
     private OptionalLong slowCommitNanos = OptionalLong.empty();
@@ -49,6 +50,12 @@ final class AbsenceProofLifetime {
             keepsNanos *= 2;
             slowCommitNanos = OptionalLong.of(loop.nanos());
         }
+        commitsAreInTime = !isOver(sealed);
+    }
+
+    /** Whether the last commit counted soon enough to be evidence. */
+    boolean areCommitsInTime() {
+        return commitsAreInTime;
     }
 
     /** A search ends when its fence check has passed. */

@@ -78,6 +78,11 @@ final class OutputBacklog {
                 new OutputBatch(first.partition(), first.firstSequence(), count, out.toArray(), first.floor()));
     }
 
+    /** The one with the next sequence. The batches before it must have been dropped. */
+    OutputRecords.Entry nextRecord() {
+        return OutputRecords.read(new ByteReader(cut(0).records()));
+    }
+
     /** As many records as fit, from the next sequence on, and at least one. */
     Batch cut(long maxBytes) {
         OutputBatch first = entries.getFirst().batch();

@@ -3,18 +3,25 @@ package dev.tidewater.engine.journal.output;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
+import java.util.List;
 
 /** The records for one output partition that the next commit will hold. It gives each its sequence number. */
 public final class OutputBuffer {
     private final OutputTopic topic;
     private final Partition partition;
     private final ByteWriter records = new ByteWriter(256);
+    private final long producerId;
+    private final FeatureGate features;
     private int count;
     private long nextSequence;
 
-    public OutputBuffer(OutputTopic topic, int partition) {
+    public OutputBuffer(OutputTopic topic, int partition, long producerId, FeatureGate features) {
+        this.producerId = producerId;
+        this.features = features;
         this.topic = topic;
         this.partition = new Partition(topic.name(), partition);
     }
@@ -39,13 +46,18 @@ public final class OutputBuffer {
     /** Returns where the record is, for {@link #replace}. */
     public int add(byte[] key, byte[] value) {
         int position = records.size();
-        OutputRecords.write(records, key, value);
-        count++;
+        if (topic.hasIds()) {
+            add(new OutputRecords.Entry(key, value, List.of()));
+        } else {
+            OutputRecords.write(records, key, value);
+            count++;
+        }
         return position;
     }
 
     public void add(OutputRecords.Entry entry) {
-        OutputRecords.write(records, entry);
+        boolean getsId = topic.hasIds() && features.has(Feature.OUTPUT_IDS);
+        OutputRecords.write(records, getsId ? ResultIds.addTo(entry, producerId, nextSequence + count) : entry);
         count++;
     }
 

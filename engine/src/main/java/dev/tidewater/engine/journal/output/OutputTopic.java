@@ -17,6 +17,7 @@ public final class OutputTopic {
     private OptionalLong stampLimitMillis = OptionalLong.empty();
     private boolean alsoInput;
     private boolean internal;
+    private boolean hasIds;
 
     public OutputTopic(String name, int partitions) {
         this.name = name;
@@ -41,6 +42,16 @@ public final class OutputTopic {
         return internal;
     }
 
+    /** Its readers drop repeats, so each record must leave room for an id. */
+    public void markAsHavingIds() {
+        hasIds = true;
+        setMaxMessageBytes(maxMessageBytes);
+    }
+
+    public boolean hasIds() {
+        return hasIds;
+    }
+
     public String name() {
         return name;
     }
@@ -61,7 +72,8 @@ public final class OutputTopic {
 
     void setMaxMessageBytes(int bytes) {
         maxMessageBytes = Math.min(bytes, Topics.MAX_JOB_BATCH_BYTES);
-        maxRecordBytes = OutputLimits.recordBytesWithin(maxMessageBytes);
+        maxRecordBytes =
+                Math.max(0, OutputLimits.recordBytesWithin(maxMessageBytes) - (hasIds ? ResultIds.MAX_BYTES : 0));
     }
 
     /** How old a stamp it takes, if that has been needed and so has been read. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.journal.output;
 
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Receipt;
 import java.time.Duration;
@@ -31,6 +32,13 @@ public final class OwnReceipts implements TruncationMonitor.Holder {
         held.findCover(receipt).filter(_ -> receipt.batch().isPresent()).ifPresent(watch::check);
         held.add(receipt);
         unjournaled.add(receipt);
+    }
+
+    /** A search has shown that the partition lacks this publisher's last records, which the next survey would take seconds to find. */
+    void onTailLost(Partition partition) {
+        held.all().stream()
+                .filter(receipt -> receipt.partition().equals(partition))
+                .forEach(watch::check);
     }
 
     /** For a commit: those that no earlier commit has, or all if it restates. */

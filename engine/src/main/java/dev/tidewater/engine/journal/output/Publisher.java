@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Publishes the outputs of one term's counted commits. Several may be at it for the same term, such as a zombie and its
@@ -45,6 +46,7 @@ public final class Publisher {
     private final NavigableMap<Long, Unpublished> unpublished = new TreeMap<>();
     private Optional<AbsenceProof> unfenced = Optional.empty();
     private boolean journalIsWaived;
+    private BooleanSupplier floorsAreFirm = () -> unfenced.isPresent() && !journalIsWaived;
     private long publishedThrough;
     private long backlogBytes;
     private long backlogBatches;
@@ -78,6 +80,11 @@ public final class Publisher {
     /** For a fenced term, which may have published any prefix of the commits that it is given. */
     public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId, FenceCheck leadership) {
         return new Publisher(ports, journal, producerId, new OutputWatch(ports), leadership, () -> {});
+    }
+
+    /** For a fenced term: says whether its earlier publishers kept to the rule in {@link Floors}. */
+    public void trustFloorsIf(BooleanSupplier areFirm) {
+        floorsAreFirm = areFirm;
     }
 
     /** @see OutputTopic#markAsInput */
@@ -206,7 +213,15 @@ public final class Publisher {
         return queues.computeIfAbsent(
                 partition,
                 _ -> new PartitionPublisher(
-                        ports, partition, producerId, watch, time, stamps, fenceCheck, () -> unfenced));
+                        ports,
+                        partition,
+                        producerId,
+                        watch,
+                        time,
+                        stamps,
+                        fenceCheck,
+                        () -> unfenced,
+                        () -> floorsAreFirm.getAsBoolean()));
     }
 
     private void onFinished(long commit, Unpublished done) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.port.memory;
 
+import dev.tidewater.engine.port.Binding;
 import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
@@ -25,7 +26,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -300,14 +300,9 @@ public class MemoryLog implements Log {
             byte[] records,
             Compression compression,
             long stampMillis,
-            LongSupplier ageNanos,
+            Binding binding,
             Consumer<Result<Position>> then) {
         publish(partition, producerId, firstSequence, count, records, compression, stampMillis, then);
-    }
-
-    @Override
-    public int lastEpochPublishedTo(Partition partition) {
-        return Integer.MAX_VALUE;
     }
 
     @Override

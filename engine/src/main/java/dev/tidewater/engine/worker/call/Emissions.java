@@ -4,6 +4,7 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.OutputBytes;
@@ -61,7 +62,7 @@ final class Emissions {
         Unencoded<V> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
         int maxBytes = maxRecordBytes.applyAsInt(index);
         if (late != null && late.mostBytes() <= maxBytes) {
-            keep(new Emitted.LateUpsert(index, late), late.mostBytes());
+            keep(new Emitted.LateUpsert(index, late), late.mostBytes() + ResultIds.bytesIn(output));
         } else {
             byte[] encoded = OutputBytes.ofValue(output, value);
             byte[] valueBytes = output.isInternal() ? Envelope.ofEvent(timestampMillis, encoded) : encoded;
@@ -69,7 +70,7 @@ final class Emissions {
             if (bytes > maxBytes) {
                 throw tooLarge(output, bytes, maxBytes);
             }
-            keep(new Emitted.Encoded(index, keyBytes, valueBytes), bytes);
+            keep(new Emitted.Encoded(index, keyBytes, valueBytes), bytes + ResultIds.bytesIn(output));
         }
     }
 

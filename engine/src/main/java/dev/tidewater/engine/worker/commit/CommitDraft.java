@@ -8,8 +8,10 @@ import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.journal.output.OutputBuffer;
 import dev.tidewater.engine.journal.output.OutputTopic;
+import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.worker.cache.CachedKey;
@@ -51,11 +53,15 @@ public final class CommitDraft {
     /** Those of them to which an event of this commit has written under another key than its own. */
     private final BitSet sharedKeyTopics = new BitSet();
 
+    private final long producerId;
+    private final FeatureGate features;
     private long number = 1;
     private long reservedBytes;
     private long bytes;
 
-    public CommitDraft(Job job, JobTopology layout) {
+    public CommitDraft(Job job, JobTopology layout, long producerId, FeatureGate features) {
+        this.producerId = producerId;
+        this.features = features;
         this.outputs = job.outputs();
         for (JobTopology.Topic topic : layout.outputs()) {
             OutputTopic known = new OutputTopic(topic.name(), topic.partitions());
@@ -75,6 +81,9 @@ public final class CommitDraft {
         for (int output = 0; output < outputs.size(); output++) {
             if (outputs.get(output).upserts()) {
                 upsertTopics.set(topicOfOutput.get(output).id());
+            }
+            if (outputs.get(output).hasIds()) {
+                topicOfOutput.get(output).known().markAsHavingIds();
             }
         }
         this.written = Stream.concat(job.outputTopics().stream().map(this::topic), topicOfOutput.stream())
@@ -268,7 +277,7 @@ public final class CommitDraft {
         }
         long index = held.size();
         held.add(new Held(record.output(), record.value(), settle(upsert)));
-        reserve(record.value().mostBytes());
+        reserve(record.value().mostBytes() + ResultIds.bytesIn(outputs.get(record.output())));
         return FIRST_HELD - index;
     }
 
@@ -308,7 +317,7 @@ public final class CommitDraft {
     private OutputBuffer buffer(Topic topic, int partition) {
         OutputBuffer buffer = topic.buffers()[partition];
         if (buffer == null) {
-            buffer = new OutputBuffer(topic.known(), partition);
+            buffer = new OutputBuffer(topic.known(), partition, producerId, features);
             topic.buffers()[partition] = buffer;
         }
         if (buffer.isEmpty()) {

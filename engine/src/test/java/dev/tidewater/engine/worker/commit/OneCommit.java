@@ -8,6 +8,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
@@ -37,7 +38,7 @@ final class OneCommit {
                 .process((_, _, context) -> function.accept(context));
         JobTopology layout = new JobTopology(
                 "test", List.of(new JobTopology.Input("in", "in", 1, false)), List.of(new JobTopology.Topic("out", 1)));
-        draft = new CommitDraft(job, layout);
+        draft = new CommitDraft(job, layout, 1, new FeatureGate(layout.featureLevel()));
         call = new JobCall<>(
                 job,
                 job.stages().getFirst(),

@@ -29,6 +29,9 @@ public final class ResumptionChecker {
     private final ExactlyOnceChecker exactlyOnce;
     private final Set<Writer> resumed = new HashSet<>();
 
+    /** The leader also resumes outputs by itself, which excuses nothing. */
+    private boolean followsAnOrder;
+
     public ResumptionChecker(Coverage coverage, SimKafka kafka, ExactlyOnceChecker exactlyOnce) {
         this.coverage = coverage;
         this.kafka = kafka;
@@ -39,7 +42,10 @@ public final class ResumptionChecker {
         if (event instanceof ControlEvent.RemedyApplied(AppliedRemedy applied)
                 && applied.remedy() instanceof Remedy.ResumeOutput remedy) {
             allow(remedy, applied.consequence());
-        } else if (event instanceof ControlEvent.OutputResumed(Term _, Resumption resumption)) {
+            followsAnOrder = true;
+        } else if (!(event instanceof ControlEvent.OutputResumed(Term _, Resumption resumption))) {
+            followsAnOrder = false;
+        } else if (followsAnOrder) {
             requireNeeded(resumption);
             Partition partition = resumption.partition();
             resumed.add(new Writer(partition.topic(), partition.index(), resumption.producerId()));

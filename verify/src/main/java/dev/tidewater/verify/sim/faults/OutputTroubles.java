@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class OutputTroubles {
     private static final Logger LOG = LoggerFactory.getLogger(OutputTroubles.class);
 
-    /** A publisher's evidence, and then a late request. The documented limit is that producer state is not lost any sooner. */
+    /** A publisher's evidence, and then a late request. */
     private static final long QUIET_NANOS = 10 * SECONDS + World.LONGEST_DELAY_NANOS + 2 * SECONDS;
 
     /** Room for any ordinary result, or a dead letter's headers. */
@@ -66,6 +66,11 @@ public final class OutputTroubles {
         topics.forEach(topic -> kafka.partitions(topic).forEach(partition -> electUncleanly(topic, partition)));
     }
 
+    /** Their brokers forget the producers whose records are gone. */
+    public void wipeAll() {
+        topics.forEach(this::wipe);
+    }
+
     public void recreateAll() {
         topics.forEach(this::recreateInUse);
     }
@@ -96,6 +101,7 @@ public final class OutputTroubles {
             case 2 -> compact(topic);
             case 3 -> electUncleanly(topic, dice.pick(kafka.partitions(topic)));
             case 4 -> recreateInUse(topic);
+            case 5 -> wipe(topic);
             default -> {}
         }
     }
@@ -104,14 +110,16 @@ public final class OutputTroubles {
         switch (dice.below(8)) {
             case 0, 1 -> purge(topic);
             case 2, 3 -> compact(topic);
-            case 4 -> {
-                purge(topic);
-                LOG.info("{} is reassigned", topic);
-                kafka.partitions(topic).forEach(SimPartition::rebuildFromRecords);
-            }
+            case 4 -> wipe(topic);
             case 5 -> recreate(topic);
             default -> {}
         }
+    }
+
+    private void wipe(String topic) {
+        purge(topic);
+        LOG.info("{} is reassigned", topic);
+        kafka.partitions(topic).forEach(SimPartition::rebuildFromRecords);
     }
 
     /** Retention and DeleteRecords look the same. */

@@ -74,10 +74,20 @@ public final class Ledger {
 
     /** @param broken whether {@link LedgerEvent.Kind#THROW} throws just now */
     public static Job job(Partitioner partitioner, OnFailure onFailure, BooleanSupplier broken) {
+        return job(partitioner, onFailure, broken, TOTALS, ENTRIES);
+    }
+
+    /** A topic has ids if any output to it says so. */
+    public static Job jobWithIds(Partitioner partitioner, OnFailure onFailure, BooleanSupplier broken) {
+        return job(partitioner, onFailure, broken, TOTALS, ENTRIES, TOTALS.withIds(), ENTRIES.withIds());
+    }
+
+    private static Job job(
+            Partitioner partitioner, OnFailure onFailure, BooleanSupplier broken, Output<?, ?>... outputs) {
         return Job.reading(INPUT, Codecs.STRING, LedgerEvent.CODEC)
                 .partitionedBy(partitioner)
                 .keeping(LAST, NOTE, SLOTS, TAGS, HISTORY)
-                .writing(TOTALS, ENTRIES)
+                .writing(outputs)
                 .deadLetters(DEAD_LETTERS)
                 .onFailure(onFailure)
                 .answering((key, state) -> view(key, state))

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -145,12 +146,17 @@ public final class SimKafka {
         partitions(topic).forEach(partition -> partition.refuseStampsOlderThan(mostStampAgeMillis));
     }
 
-    /** That of the leader which clients know of. An offline topic's next leaders are not announced until it is back. */
-    int announcedEpoch(Partition name) {
+    /** The leader that a client knows of. It is empty if the partition, or the topic that its id names, does not exist. */
+    Optional<SimPartition> knownTo(SimLog client, Partition name) {
         List<SimPartition> partitions = partitions(name.topic());
-        return name.index() < partitions.size()
-                ? partitions.get(name.index()).leaderEpoch() - (offline.contains(name.topic()) ? 1 : 0)
-                : Integer.MAX_VALUE;
+        return name.index() < partitions.size() && !name.topicId().contradicts(idOf(name.topic()))
+                ? Optional.of(reachedBy(client, name, partitions.get(name.index())))
+                : Optional.empty();
+    }
+
+    /** An offline topic's next leaders are not announced until it is back. */
+    int announcedEpoch(String topic, SimPartition leader) {
+        return leader.leaderEpoch() - (offline.contains(topic) ? 1 : 0);
     }
 
     boolean isKnownOffline(String topic) {

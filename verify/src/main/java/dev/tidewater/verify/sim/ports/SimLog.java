@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.AllOf;
+import dev.tidewater.engine.port.Binding;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.LateCopy;
@@ -34,7 +35,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
 public final class SimLog implements Log {
@@ -48,7 +49,10 @@ public final class SimLog implements Log {
     private final BrokerClock clock;
     private final LeaderClock leaderClock = new LeaderClock();
     private final SimPace pace;
-    private final Map<Partition, Integer> lastEpochs = new HashMap<>();
+    private final Map<Partition, SimSockets> sockets = new HashMap<>();
+
+    /** A real client opens them when its term begins. */
+    private final SimSockets firstSockets;
 
     public SimLog(World world, SimKafka kafka, SimLoop loop, long timeoutNanos) {
         this.world = world;
@@ -56,6 +60,7 @@ public final class SimLog implements Log {
         this.loop = loop;
         this.pace = new SimPace(world, loop, timeoutNanos);
         this.clock = new BrokerClock(() -> Moment.now(loop));
+        this.firstSockets = SimSockets.opened(0, loop.nanos());
         readLeaderClockIfDue(clock.moment());
     }
 
@@ -282,6 +287,20 @@ public final class SimLog implements Log {
             Compression compression,
             long stampMillis,
             Consumer<Result<Position>> then) {
+        send(partition, producerId, firstSequence, count, records, compression, stampMillis, _ -> true, then);
+    }
+
+    /** @param isAtOtherEnd whether the request's connection can lead to a partition's leader, as that is when the request arrives */
+    private void send(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Compression compression,
+            long stampMillis,
+            Predicate<SimPartition> isAtOtherEnd,
+            Consumer<Result<Position>> then) {
         world.timeline().observe(records);
         ByteReader in = new ByteReader(records);
         List<Entry> entries = new ArrayList<>();
@@ -299,7 +318,10 @@ public final class SimLog implements Log {
             TopicId id = kafka.idOf(partition.topic());
             int epoch = leader.leaderEpoch();
             int bytes = compression == Compression.TIGHT ? tightBytes(count, records) : plainBytes(count, records);
-            if (BATCH_HEADER_BYTES + bytes > kafka.maxMessageBytes(partition.topic())) {
+            if (!isAtOtherEnd.test(leader)) {
+                world.coverage().reached(Situation.BATCH_DIED_WITH_ITS_CONNECTION);
+                answer.accept(Result.failed(Result.Fault.UNAVAILABLE, partition + " has another leader"));
+            } else if (BATCH_HEADER_BYTES + bytes > kafka.maxMessageBytes(partition.topic())) {
                 answer.accept(Result.failed(Result.Fault.BATCH_REFUSED, "the batch is too large for " + partition));
             } else {
                 leader.write(
@@ -318,35 +340,15 @@ public final class SimLog implements Log {
                         NO_LEADER_NANOS,
                         () -> then.accept(Result.failed(Result.Fault.NOT_SENT, partition + " has no leader")));
             } else {
-                new Call<>(watchingTheClock).send(atLeaderOf(partition, toKnownLeader(partition, write)));
+                new Call<>(watchingTheClock).send(atLeaderOf(partition, write));
             }
         });
     }
 
     /**
-     * A request is for one broker. The simulator lets it reach whichever leads when it arrives, which is the harder case, unless the
-     * one election since then was unclean and so must have chosen another.
+     * A request reaches whichever broker leads when it arrives, which is the harder case, unless that must be another process than it
+     * was sent to. All the brokers of outputs have one clock, and reading it takes no time.
      */
-    private <T> BiConsumer<SimPartition, Consumer<Result<T>>> toKnownLeader(
-            Partition partition, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
-        TopicId id = kafka.idOf(partition.topic());
-        int epoch = kafka.announcedEpoch(partition);
-        lastEpochs.merge(new Partition(partition.topic(), partition.index(), id), epoch, Math::max);
-        return (leader, answer) -> {
-            if (id.equals(kafka.idOf(partition.topic())) && leader.hasUncleanlyFollowed(epoch)) {
-                answer.accept(Result.failed(Result.Fault.UNAVAILABLE, partition + " has another leader"));
-            } else {
-                request.accept(leader, answer);
-            }
-        };
-    }
-
-    @Override
-    public int lastEpochPublishedTo(Partition partition) {
-        return lastEpochs.getOrDefault(partition, Integer.MAX_VALUE);
-    }
-
-    /** All the brokers of outputs have one clock, and reading it takes no time. */
     @Override
     public void publish(
             Partition partition,
@@ -356,24 +358,69 @@ public final class SimLog implements Log {
             byte[] records,
             Compression compression,
             long stampMillis,
-            LongSupplier ageNanos,
+            Binding binding,
             Consumer<Result<Position>> then) {
         Moment now = clock.moment();
-        OptionalLong limited = leaderClock.limit(stampMillis, now.nanos() - ageNanos.getAsLong(), now);
+        long evidenceNanos = now.nanos() - binding.evidenceAgeNanos().getAsLong();
+        OptionalLong limited = leaderClock.limit(stampMillis, evidenceNanos, now);
         readLeaderClockIfDue(now);
-        if (limited.isEmpty()) {
-            loop.runAfter(
-                    0,
-                    () -> then.accept(
-                            Result.failed(Result.Fault.OUTDATED, "the clock of the leader has only just been read")));
+        SimSockets used = socketsTo(partition);
+        Optional<SimPartition> known = kafka.knownTo(this, partition);
+        if (known.isPresent() && !used.leadTo(known.get().replica())) {
+            connect(partition, then);
             return;
         }
-        publish(partition, producerId, firstSequence, count, records, compression, limited.getAsLong(), result -> {
-            if (result instanceof Result.Failed<Position> failed && failed.fault() == Result.Fault.STAMP_REFUSED) {
-                leaderClock.onStampRefused();
+        boolean hasNewLeader = known.isPresent()
+                && kafka.announcedEpoch(partition.topic(), known.get())
+                        > binding.floor().leaderEpoch();
+        if (limited.isEmpty() || hasNewLeader || evidenceNanos - used.openedNanos() < 0) {
+            loop.runAfter(0, () -> then.accept(outdated()));
+            return;
+        }
+        Predicate<SimPartition> isAtOtherEnd =
+                leader -> leader.replica() == used.replica() && leader.mayBeLedByLeaderOf(binding.floor());
+        send(
+                partition,
+                producerId,
+                firstSequence,
+                count,
+                records,
+                compression,
+                limited.getAsLong(),
+                isAtOtherEnd,
+                result -> {
+                    if (result instanceof Result.Failed<Position> failed
+                            && failed.fault() == Result.Fault.STAMP_REFUSED) {
+                        leaderClock.onStampRefused();
+                    } else if (result instanceof Result.Failed<Position> failed
+                            && failed.fault() == Result.Fault.UNAVAILABLE) {
+                        sockets.put(partition.withoutId(), socketsTo(partition).withOneClosed());
+                    }
+                    then.accept(result);
+                });
+    }
+
+    private SimSockets socketsTo(Partition partition) {
+        return sockets.getOrDefault(partition.withoutId(), firstSockets);
+    }
+
+    private void connect(Partition partition, Consumer<Result<Position>> then) {
+        Consumer<Result<Integer>> onAnswer = result -> {
+            switch (result) {
+                case Result.Ok<Integer>(Integer replica) -> {
+                    sockets.put(partition.withoutId(), SimSockets.opened(replica, loop.nanos()));
+                    then.accept(outdated());
+                }
+                case Result.Failed<Integer>(Result.Fault fault, String detail) ->
+                    then.accept(
+                            Result.failed(fault == Result.Fault.UNAVAILABLE ? Result.Fault.NOT_SENT : fault, detail));
             }
-            then.accept(result);
-        });
+        };
+        call(partition, onAnswer, (leader, answer) -> answer.accept(Result.ok(leader.replica())));
+    }
+
+    private static Result<Position> outdated() {
+        return Result.failed(Result.Fault.OUTDATED, "the leader, its connection or the reading of its clock is new");
     }
 
     private void readLeaderClockIfDue(Moment now) {

@@ -67,6 +67,7 @@ public final class SimPartition {
 
     private long firstLostOffset = Long.MAX_VALUE;
     private int lastUncleanEpoch = -1;
+    private int replica;
 
     private OptionalLong ownClockLagMillis = OptionalLong.empty();
     private List<Waiter> writers = new ArrayList<>();
@@ -302,6 +303,7 @@ public final class SimPartition {
         copy.ownClockLagMillis = ownClockLagMillis;
         copy.replicatedBatches = replicatedBatches;
         copy.start = start;
+        copy.replica = replica;
         copy.stalled = true;
         copy.frozen = true;
         copy.successor = misleadsWriters ? null : this;
@@ -342,10 +344,6 @@ public final class SimPartition {
         return end - extent().end();
     }
 
-    boolean hasUncleanlyFollowed(int epoch) {
-        return leaderEpoch() == lastUncleanEpoch && epoch == lastUncleanEpoch - 1;
-    }
-
     /** All that it has taken, replicated or not. */
     public void showRecords(BiConsumer<Partition, Entry> viewer) {
         show(batches, viewer);
@@ -365,8 +363,28 @@ public final class SimPartition {
 
     /** As on a reassignment: the new leader knows only the producers whose batches it could still fetch. */
     public void rebuildFromRecords() {
+        replica++;
         producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
         changeLeader();
+    }
+
+    /** It is reassigned away from its leader and back, so that broker forgets as much but keeps its connections. */
+    public void leaveAndReturn() {
+        changeLeader();
+        producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
+        changeLeader();
+    }
+
+    /** Counts the restarts and reassignments, after each of which no earlier connection leads to the partition. */
+    int replica() {
+        return replica;
+    }
+
+    /** Whether the broker that gave this end can be leading. It cannot lead with less than it had, unless it has restarted or followed. */
+    boolean mayBeLedByLeaderOf(Position floor) {
+        int epoch = floor.leaderEpoch();
+        boolean hasUncleanlyFollowed = leaderEpoch() == lastUncleanEpoch && epoch == lastUncleanEpoch - 1;
+        return epoch >= leaderEpoch() || (!hasUncleanlyFollowed && epochEnds.get(epoch) >= floor.offset());
     }
 
     /** For a test that raises the limit on old stamps, which a real topic keeps well below this. */
@@ -376,6 +394,7 @@ public final class SimPartition {
 
     /** As a broker of Kafka 3.9 can after a crash. It knows only the producers whose batches it still has. */
     public void restartInTheSameEpoch() {
+        replica++;
         fences.clear();
         producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
     }
