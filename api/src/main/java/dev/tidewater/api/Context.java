@@ -6,7 +6,7 @@ public interface Context extends KeyState {
     <K, V> void emit(Output<K, V> output, K key, V value);
 
     /**
-     * The event's time: by the stage's {@link EventTime}, or else its Kafka record's, or behind an internal topic that of the
+     * The event's time: by the stage's {@link EventTime}, or else its Kafka record's, which may be {@link EventTime#NO_TIMESTAMP}, or behind an internal topic that of the
      * call which emitted it. For an event-time timer it is the timer's time, and for a processing-time timer the earliest
      * time that is not late, or the timer's own if the stage has no event time or no watermark yet.
      */

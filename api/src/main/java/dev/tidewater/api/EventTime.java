@@ -15,28 +15,35 @@ import org.jspecify.annotations.Nullable;
  * {@link #USUALLY_AHEAD_AT_MOST} ahead of its Kafka record's timestamp is processed, but moves no watermark. If the Kafka
  * record is from the future too, its partition waits for an operator, and a new job's topic must be set to
  * refuse such records. {@link #allowingFutureTimes} turns all this off.
- *
- * @param timestamp reads an event's time in milliseconds; if null, or for a tombstone, it is the Kafka record's
- * @param lateness how far an event may be behind the newest of its partition and still be on time
- * @param allowsFutureTimes whether any time moves the watermark, however far ahead it is
  */
-public record EventTime<V>(
-        @Nullable ToLongFunction<V> timestamp,
-        Duration lateness,
-        @Nullable Duration mostAhead,
-        @Nullable Duration idleTimeout,
-        @Nullable String lateTopic,
-        boolean allowsFutureTimes) {
-
+public final class EventTime<V> {
     /** How far the clocks of sound machines are taken to differ, unless {@link #aheadAtMost} says otherwise. */
     public static final Duration USUALLY_AHEAD_AT_MOST = Duration.ofMinutes(1);
 
     /** The year 2000. An earlier reading is from no real clock, but from a test's, or it stands for "none". */
     public static final long FIRST_REAL_MILLIS = 946_684_800_000L;
 
-    private static final long MOST_MILLIS = 1L << 62;
+    /** What Kafka gives as the timestamp of a record that was sent without one. */
+    public static final long NO_TIMESTAMP = -1;
 
-    public EventTime {
+    private static final long MAX_MILLIS = 1L << 62;
+
+    private final @Nullable ToLongFunction<V> timestamp;
+    private final Duration lateness;
+    private final @Nullable Duration mostAhead;
+    private final @Nullable Duration idleTimeout;
+    private final @Nullable String lateTopic;
+    private final boolean allowsFutureTimes;
+    private final @Nullable Duration maxStep;
+
+    private EventTime(
+            @Nullable ToLongFunction<V> timestamp,
+            Duration lateness,
+            @Nullable Duration mostAhead,
+            @Nullable Duration idleTimeout,
+            @Nullable String lateTopic,
+            boolean allowsFutureTimes,
+            @Nullable Duration maxStep) {
         if (lateness.isNegative() || (idleTimeout != null && idleTimeout.isNegative())) {
             throw new IllegalArgumentException("lateness and the idle timeout must not be negative");
         }
@@ -44,6 +51,17 @@ public record EventTime<V>(
             throw new IllegalArgumentException(
                     "aheadAtMost(...) needs a time that is a field of the event, and a duration that is not negative");
         }
+        if (maxStep != null && maxStep.toMillis() < 1) {
+            throw new IllegalArgumentException(
+                    "steppingAtMost(...) needs a millisecond or more, or the watermark could never move");
+        }
+        this.timestamp = timestamp;
+        this.lateness = lateness;
+        this.mostAhead = mostAhead;
+        this.idleTimeout = idleTimeout;
+        this.lateTopic = lateTopic;
+        this.allowsFutureTimes = allowsFutureTimes;
+        this.maxStep = maxStep;
     }
 
     /**
@@ -51,12 +69,12 @@ public record EventTime<V>(
      * record is bad and moves no watermark. So this is the place for a job's own checks of a time.
      */
     public static <V> EventTime<V> of(ToLongFunction<V> timestamp, Duration lateness) {
-        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null, null, false);
+        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null, null, false, null);
     }
 
-    /** By the timestamps of the Kafka records. */
+    /** By the timestamps of the Kafka records. An event that was sent without one is a bad record. */
     public static <V> EventTime<V> ofRecords(Duration lateness) {
-        return new EventTime<>(null, lateness, null, null, null, false);
+        return new EventTime<>(null, lateness, null, null, null, false, null);
     }
 
     // Lets windows close while a partition is quiet. Off by default, since the clock, and not the log alone, then
@@ -68,7 +86,7 @@ public record EventTime<V>(
      * timers and those of all later stages. With it, old events that are sent after a pause are late.
      */
     public EventTime<V> idleAfter(Duration timeout) {
-        return new EventTime<>(timestamp, lateness, mostAhead, timeout, lateTopic, allowsFutureTimes);
+        return new EventTime<>(timestamp, lateness, mostAhead, timeout, lateTopic, allowsFutureTimes, maxStep);
     }
 
     // Keeps late events from the function, and keeps them for a correction. Off by default, since it needs a topic,
@@ -76,7 +94,7 @@ public record EventTime<V>(
     // measured. See journal/decisions/windows-and-joins.md.
     /** Sends late events to a topic unchanged, with the headers of a dead letter, and not to the function. */
     public EventTime<V> lateTo(String topic) {
-        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, topic, allowsFutureTimes);
+        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, topic, allowsFutureTimes, maxStep);
     }
 
     // Keeps events from a wrong clock out of the results. Off by default, since it would send every event of a job
@@ -87,7 +105,19 @@ public record EventTime<V>(
      * Without this, the limit is {@link #USUALLY_AHEAD_AT_MOST}, and an event beyond it is still processed.
      */
     public EventTime<V> aheadAtMost(Duration limit) {
-        return new EventTime<>(timestamp, lateness, limit, idleTimeout, lateTopic, false);
+        return new EventTime<>(timestamp, lateness, limit, idleTimeout, lateTopic, false, maxStep);
+    }
+
+    // Keeps one wrong time from making the rest of a backlog late: 89 late events of 100 became none. Off by default,
+    // since the watermark falls behind in a partition whose records are further apart than the step. Turn it on when
+    // they never are for long. See journal/bugs/bug-A2-rejected-record-moves-watermark.md.
+    /**
+     * Lets one record raise the watermark by at most this much, whatever its time is and whatever becomes of it. One wrong time
+     * then takes at most a step from the lateness, so give a lateness of the input's disorder plus the step. After a gap in the
+     * input, the watermark catches up by one step for each record. The first record of a partition sets it freely.
+     */
+    public EventTime<V> steppingAtMost(Duration step) {
+        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, lateTopic, allowsFutureTimes, step);
     }
 
     // Lets timers follow times that lie ahead. Off by default, since it turns off all three guards against a wrong
@@ -98,7 +128,47 @@ public record EventTime<V>(
      * event from a clock that is years ahead then makes the rest of its partition late.
      */
     public EventTime<V> allowingFutureTimes() {
-        return new EventTime<>(timestamp, lateness, null, idleTimeout, lateTopic, true);
+        return new EventTime<>(timestamp, lateness, null, idleTimeout, lateTopic, true, maxStep);
+    }
+
+    /** The same lateness and late topic, by the timestamps of the Kafka records, whatever those are. */
+    EventTime<V> forWarmUp() {
+        return new EventTime<>(null, lateness, null, null, lateTopic, true, null);
+    }
+
+    /** Reads an event's time in milliseconds. If it is null, and for a tombstone, the time is the Kafka record's. */
+    public @Nullable ToLongFunction<V> timestamp() {
+        return timestamp;
+    }
+
+    /** How far an event may be behind the newest of its partition and still be on time. */
+    public Duration lateness() {
+        return lateness;
+    }
+
+    /** See {@link #aheadAtMost}. */
+    public @Nullable Duration mostAhead() {
+        return mostAhead;
+    }
+
+    /** See {@link #idleAfter}. */
+    public @Nullable Duration idleTimeout() {
+        return idleTimeout;
+    }
+
+    /** See {@link #lateTo}. */
+    public @Nullable String lateTopic() {
+        return lateTopic;
+    }
+
+    /** See {@link #allowingFutureTimes}. */
+    public boolean allowsFutureTimes() {
+        return allowsFutureTimes;
+    }
+
+    /** See {@link #steppingAtMost}. */
+    public @Nullable Duration maxStep() {
+        return maxStep;
     }
 
     /** How far a Kafka record's timestamp may be ahead of the time of day, unless future times are allowed. */
@@ -121,6 +191,11 @@ public record EventTime<V>(
      * @throws BadRecordException if it has none that can be believed
      */
     public long millisOf(V event, long recordMillis) {
+        if (timestamp == null && recordMillis == NO_TIMESTAMP) {
+            throw new BadRecordException(
+                    "it has no Kafka timestamp, by which this stage tells the time. Have its sender set one,"
+                            + " or set message.timestamp.type=LogAppendTime on the topic");
+        }
         long millis = timestamp == null ? recordMillis : timestamp.applyAsLong(event);
         if (mostAhead != null && recordMillis >= 0 && millis - mostAhead.toMillis() > recordMillis) {
             throw new BadRecordException(
@@ -130,7 +205,7 @@ public record EventTime<V>(
     }
 
     private static long inRange(long millis) {
-        if (millis <= -MOST_MILLIS || millis >= MOST_MILLIS) {
+        if (millis <= -MAX_MILLIS || millis >= MAX_MILLIS) {
             throw new BadRecordException("the timestamp " + millis + " is out of range");
         }
         return millis;

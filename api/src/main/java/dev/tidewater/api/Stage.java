@@ -149,8 +149,7 @@ public final class Stage<K, V> {
     public Stage<K, V> forWarmUp(String deadLetterTopic) {
         EventTime<V> time = parts.eventTime;
         return changed(copy -> {
-            copy.eventTime =
-                    time == null ? null : new EventTime<>(null, time.lateness(), null, null, time.lateTopic(), true);
+            copy.eventTime = time == null ? null : time.forWarmUp();
             copy.deadLetterTopic = deadLetterTopic;
             copy.onFailure = OnFailure.DEAD_LETTER;
             copy.startsAfter = List.of();

@@ -37,7 +37,8 @@ final class SkipRecordCommand implements Callable<Integer> {
     // journal/bugs/bug-TO2-repeats-behind-the-watermark.md.
     @Option(
             names = "--all-late",
-            description = "Also drops every late record that this stage refuses, of those in its topic by now.")
+            description = "Also passes every late record that this stage refuses, of those in its topic by now."
+                    + " They go to its dead-letter topic, and are dropped if it has none.")
     private boolean allLate;
 
     @ArgGroup(multiplicity = "1")

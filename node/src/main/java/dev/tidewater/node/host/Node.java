@@ -184,9 +184,9 @@ public final class Node {
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         Optional<Origin> origin = origin();
-        boolean hasPast = origin.isPresent()
-                || config.loaded().choice().inheritance().recoveredJob().isPresent();
-        Services.checkStamps(config, hasPast, api::waitsFor);
+        boolean isRecovered =
+                config.loaded().choice().inheritance().recoveredJob().isPresent();
+        Services.checkStamps(config, isRecovered, api::waitsFor);
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs(),

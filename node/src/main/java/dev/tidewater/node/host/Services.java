@@ -127,8 +127,11 @@ public final class Services {
                         replicas));
     }
 
-    /** A new job must not begin on an input that takes timestamps from the future. One that has a past is better off running. */
-    static void checkStamps(NodeConfig config, boolean hasPast, Consumer<Optional<String>> waitsFor) {
+    /**
+     * No job may begin on an input that takes timestamps from the future, least of all from a savepoint, which leaves a backlog to
+     * read. A job that exists already is better off running.
+     */
+    static void checkStamps(NodeConfig config, boolean isRecovered, Consumer<Optional<String>> waitsFor) {
         Map<String, Duration> timed = Topics.timedInputsOf(config.job());
         if (timed.isEmpty()) {
             return;
@@ -136,7 +139,7 @@ public final class Services {
         await(waitsFor, () -> {
             try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {
                 List<String> objections = kafka.checkStamps(timed);
-                if (!objections.isEmpty() && !hasPast && kafka.isNew(new Topics(config.jobName()))) {
+                if (!objections.isEmpty() && !isRecovered && kafka.isNew(new Topics(config.jobName()))) {
                     throw new ProblemException("The job cannot start: " + String.join("; ", objections));
                 }
                 objections.forEach(objection -> LOG.warn("The job goes on, but {}", objection));

@@ -42,6 +42,12 @@ final class RecordSkipper {
             then.accept(assess(skip, consequence(skip), () -> {}));
             return;
         }
+        Optional<String> deadLetters = deadLetterTopic(skip.site());
+        if (deadLetters.isPresent()) {
+            String others = " Every other late record that the stage refuses goes to topic " + deadLetters.get() + ".";
+            then.accept(assess(skip, consequence(skip) + others, () -> {}));
+            return;
+        }
         int stage =
                 context.state().layout().stageOf(sites.partitionOf(skip.site()).orElseThrow());
         JobTopology.Input input = context.state().layout().inputs().get(stage);

@@ -117,7 +117,8 @@ public final class RangeProcessor {
         }
         if (!input.isEmpty()) {
             InputBatch batch = input.headBatch();
-            long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
+            long sentMillis = batch.records().timestamps()[input.headIndex()];
+            long ageMillis = sentMillis < 0 ? 0 : loop.wallMillis() - sentMillis;
             workshop.pulse().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
             workshop.pulse().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
         }
@@ -373,11 +374,12 @@ public final class RangeProcessor {
         return done;
     }
 
-    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one. */
+    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one if no topic takes them. */
     private boolean isLateAndGivenUp(Records records, int index) {
         JobTopology layout = workshop.inputs().layout();
         int partition = sealed.range().partition();
-        return layout.inputs()
+        return workshop.stages().of(partition).stage().deadLetterTopic() == null
+                && layout.inputs()
                         .get(layout.stageOf(partition))
                         .state()
                         .dropsLateAt(layout.locate(partition).index(), records.offsets()[index])
