@@ -11,6 +11,11 @@ public record GuardedTimers(Timers plain, String reservedStart) implements Timer
     }
 
     @Override
+    public boolean isLate(long millis) {
+        return plain.isLate(millis);
+    }
+
+    @Override
     public long nowMillis() {
         return plain.nowMillis();
     }

@@ -66,7 +66,7 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, bo
     boolean mayLiveForOthers(Stamped<?> stamped) {
         return context != null
                 && ttl.domain() == Timer.Domain.EVENT_TIME
-                && stamped.endMillis() > context.timers().watermarkMillis();
+                && !context.timers().isLate(stamped.endMillis());
     }
 
     void sweepAt(long millis) {

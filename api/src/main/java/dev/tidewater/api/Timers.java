@@ -11,6 +11,14 @@ public interface Timers {
     long watermarkMillis();
 
     /**
+     * Whether the watermark has reached a time. In a stage with dead letters, prefer this to {@link #watermarkMillis}, which can cost
+     * a second call of the function for each event.
+     */
+    default boolean isLate(long millis) {
+        return millis <= watermarkMillis();
+    }
+
+    /**
      * The time of day: the worker's, unless the brokers' clocks show that to be wrong. For a processing-time timer it is never
      * before that timer's time.
      */

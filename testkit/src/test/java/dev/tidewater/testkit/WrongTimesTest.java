@@ -15,7 +15,6 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
-import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -201,25 +200,87 @@ class WrongTimesTest {
         assertThat(job.takeRejects("late")).isEmpty();
     }
 
-    @Test
-    void aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate() {
-        ValueSpec<Long> last = new ValueSpec<>("last", Codecs.LONG);
-        JobHarness job = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.LONG)
-                .eventTime(BY_FIELD.lateTo("late"))
-                .deadLetters("bad")
-                .process((_, millis, context) -> {
-                    if (millis - context.state(last).orElse(millis) > DAY / 2) {
-                        throw new BadRecordException("it is too long after its key's last");
-                    }
-                    context.state(last).set(millis);
-                }));
-        job.advanceTo(NOW);
+    @ParameterizedTest
+    @EnumSource
+    void aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate(Disruption disruption) {
+        Duration step = Duration.ofSeconds(5);
+        JobHarness job =
+                backfillWithAnOutlier(EventTime.of(Long::longValue, step).steppingAtMost(step), disruption);
 
-        in(job).send("eve", NOW - DAY).send("eve", NOW).send("ann", NOW - DAY + 1);
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThat(job.takeRejects("late")).isEmpty();
+        in(job).send("ann", NOW - DAY);
+        assertThat(job.takeRejects("late")).as("one that is late indeed").hasSize(1);
+    }
+
+    @Test
+    void withNoLimitOnAStepThatRecordsDeadLetterSaysThatItHasMovedTheWatermark() {
+        JobHarness job = backfillWithAnOutlier(BY_FIELD, Disruption.NONE);
 
         assertThat(job.takeRejects("bad")).singleElement().asString().contains("has moved the watermark");
-        int late = job.takeRejects("late").size();
-        KnownBug.expectFailure("A2", "but was: 1", () -> assertThat(late).isZero());
+        assertThat(job.takeRejects("late")).hasSize(89);
+    }
+
+    @Test
+    void stepsGoOnFromWhereIdlenessHasLeftTheWatermark() {
+        JobHarness job = counting(
+                BY_FIELD.steppingAtMost(Duration.ofSeconds(5)).idleAfter(Duration.ofMinutes(1)),
+                _ -> true,
+                Disruption.NONE);
+        in(job).send("ann", NOW);
+        job.advanceTo(NOW + DAY);
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 1L));
+
+        in(job).send("bob", NOW + DAY).send("ann", NOW + DAY + 1_000);
+
+        assertThat(job.take(COUNTS)).containsExactly(entry("bob", 1L));
+    }
+
+    @Test
+    void aStepOfNothingIsRefused() {
+        assertThatThrownBy(() -> BY_FIELD.steppingAtMost(Duration.ZERO)).hasMessageContaining("could never move");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRecordWithNoKafkaTimestampIsBadWhereThatTellsTheTime(Disruption disruption) {
+        JobHarness job = counting(EventTime.ofRecords(Duration.ZERO), _ -> true, disruption);
+
+        in(job).send("eve", NOW, EventTime.NO_TIMESTAMP);
+
+        assertThat(job.takeRejects("bad")).singleElement().asString().contains("no Kafka timestamp", "LogAppendTime");
+        assertThatGoodEventsCount(job);
+    }
+
+    @Test
+    void aRecordWithNoKafkaTimestampCountsWhereAFieldTellsTheTime() {
+        JobHarness job = counting(BY_FIELD.aheadAtMost(Duration.ZERO), _ -> true, Disruption.NONE);
+
+        in(job).send("ann", NOW, EventTime.NO_TIMESTAMP).send("ann", NOW + 1_000, EventTime.NO_TIMESTAMP);
+
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 1L));
+    }
+
+    /** A hundred records of yesterday, a second apart, but for the eleventh. That is of today, and its key's state exposes it. */
+    private static JobHarness backfillWithAnOutlier(EventTime<Long> time, Disruption disruption) {
+        ValueSpec<Long> last = new ValueSpec<>("last", Codecs.LONG);
+        JobHarness job = JobHarness.start(
+                () -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                        .eventTime(time.lateTo("late"))
+                        .deadLetters("bad")
+                        .keeping(last)
+                        .process((_, millis, context) -> {
+                            if (millis - context.state(last).orElse(millis) > DAY / 2) {
+                                throw new BadRecordException("it is too long after its key's last");
+                            }
+                            context.state(last).set(millis);
+                        }),
+                disruption);
+        job.advanceTo(NOW);
+        job.atOnce(() -> IntStream.range(0, 10).forEach(i -> in(job).send("eve", NOW - DAY + i * 1_000L)));
+        in(job).send("eve", NOW);
+        job.atOnce(() -> IntStream.range(11, 100).forEach(i -> in(job).send("ann", NOW - DAY + i * 1_000L)));
+        return job;
     }
 
     private static void assertThatGoodEventsCount(JobHarness job) {

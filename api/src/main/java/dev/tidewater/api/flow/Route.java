@@ -94,7 +94,7 @@ record Route<K, V>(
             if (Math.abs(millis / Spans.MOST_TIMESTAMP) > 0) {
                 throw new BadRecordException("the timestamp " + millis + " is out of range for operator " + name);
             }
-            if (millis <= context.timers().watermarkMillis()) {
+            if (context.timers().isLate(millis)) {
                 throw new BadRecordException("a record for the time " + millis + " is late at operator " + name
                         + "; either an operator's remedy has repeated it, and a skip with --all-late passes all such records,"
                         + " or an earlier function has emitted it from a timer that was set in the past");

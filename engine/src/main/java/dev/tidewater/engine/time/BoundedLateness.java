@@ -14,6 +14,11 @@ public final class BoundedLateness implements WatermarkRule {
     public interface Timestamps {
         long of(Records records, int index);
 
+        /** Whether a record gives no time, by the leader's decision or an operator's. */
+        default boolean isWithheld(Records records, int index) {
+            return false;
+        }
+
         /** Whether a record's time must not be read just now, but will be. */
         default boolean isPaused(Records records, int index) {
             return false;
@@ -34,14 +39,38 @@ public final class BoundedLateness implements WatermarkRule {
 
     private static final long LEAP_MILLIS = EventTime.USUALLY_AHEAD_AT_MOST.toMillis();
 
+    private static final long NO_LIMIT = 0;
+
+    private final class Candidate implements Watermark.Candidate {
+        private final Records records;
+        private final int index;
+
+        Candidate(Records records, int index) {
+            this.records = records;
+            this.index = index;
+        }
+
+        @Override
+        public boolean isAccepted() {
+            return acceptedTimestamps.of(records, index) != NONE;
+        }
+
+        @Override
+        public void onUsed() {
+            used.add(records.offsets()[index]);
+        }
+    }
+
     private final EventTime<?> time;
     private final long latenessMillis;
     private final Timestamps timestamps;
     private final Timestamps acceptedTimestamps;
     private final boolean hasDeadLetters;
     private final FutureRecords future;
+    private final UsedTimes used;
+    private final long maxStepMillis;
 
-    /** By the records alone, so without what idleness has added since the start. */
+    /** What a leap is measured from. It goes by the records alone, so without what idleness has added since the start. */
     private long watermark = NONE;
 
     private long inheritedWatermark = NONE;
@@ -60,7 +89,10 @@ public final class BoundedLateness implements WatermarkRule {
             Timestamps timestamps,
             Timestamps acceptedTimestamps,
             boolean hasDeadLetters,
-            FutureRecords future) {
+            FutureRecords future,
+            UsedTimes used) {
+        this.used = used;
+        this.maxStepMillis = time.maxStep() == null ? NO_LIMIT : time.maxStep().toMillis();
         this.hasDeadLetters = hasDeadLetters;
         this.time = time;
         this.latenessMillis = time.lateness().toMillis();
@@ -92,23 +124,38 @@ public final class BoundedLateness implements WatermarkRule {
         if (timestamps.isPaused(records, index)) {
             return HOLD;
         }
-        long millis = timestamps.of(records, index);
+        long millis = timestamps.isWithheld(records, index) ? NONE : timestamps.of(records, index);
         if (time.isDoubtful(millis, records.timestamps()[index])) {
             doubtfulInARow++;
             return NONE;
         }
-        if (hasDeadLetters ? behind(millis) > watermark : isLeap(millis)) {
+        if (hasDeadLetters ? future.wouldHold(records.offsets()[index], millis) : isLeap(millis)) {
             millis = acceptedTimestamps.of(records, index);
         }
         if (future.holds(records.offsets()[index], millis)) {
             return HOLD;
         }
         doubtfulInARow = millis == NONE ? doubtfulInARow : 0;
-        if (MixedRecords.isMarked(records, index)) {
-            return NONE;
+        return MixedRecords.isMarked(records, index) ? NONE : behind(millis);
+    }
+
+    @Override
+    public Watermark raise(Watermark before, long millis, Records records, int index) {
+        // A step counts from the exact watermark, which is worked out only if the step may be too long.
+        long next = isBeyondAStep(before.atLeast(), millis)
+                        && before.millis() != NONE
+                        && isBeyondAStep(before.millis(), millis)
+                ? before.millis() + maxStepMillis
+                : millis;
+        watermark = Math.max(watermark, next);
+        if (next <= before.atLeast()) {
+            return before;
         }
-        watermark = Math.max(watermark, behind(millis));
-        return behind(millis);
+        if (hasDeadLetters) {
+            return before.raisedIfAccepted(next, new Candidate(records, index));
+        }
+        used.add(records.offsets()[index]);
+        return before.raisedTo(next);
     }
 
     @Override
@@ -163,6 +210,10 @@ public final class BoundedLateness implements WatermarkRule {
         return Optional.of("event time waits, since the latest events are all more than a minute ahead of their Kafka"
                 + " records' timestamps. Mend the senders' clocks, or if such times are right, upgrade the job with"
                 + " allowingFutureTimes()");
+    }
+
+    private boolean isBeyondAStep(long from, long to) {
+        return maxStepMillis != NO_LIMIT && to > from && Long.compareUnsigned(to - from, maxStepMillis) > 0;
     }
 
     private boolean isLeap(long millis) {

@@ -44,7 +44,7 @@ final class DryCall implements Context {
         DryCall call = new DryCall(timestampMillis);
         try {
             stage.function().process(key, value, call);
-            return call.emittedBytes > Settings.MOST_EVENT_BYTES;
+            return !call.stopped && call.emittedBytes > Settings.MOST_EVENT_BYTES;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return !call.stopped
@@ -60,7 +60,8 @@ final class DryCall implements Context {
         long bytes = (long) OutputBytes.ofKey(output, key).length
                 + OutputBytes.ofValue(output, value).length
                 + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
-        emittedBytes += bytes;
+        // A function may catch the refusal of one record, and go on without it.
+        emittedBytes += bytes > OutputLimits.MAX_RECORD_BYTES ? 0 : bytes;
         // No topic's setting lets these pass.
         if (bytes > OutputLimits.MAX_RECORD_BYTES || emittedBytes > 4L * Settings.MOST_EVENT_BYTES) {
             throw new BadRecordException("its output is too large");
@@ -70,6 +71,11 @@ final class DryCall implements Context {
     @Override
     public long timestampMillis() {
         return timestampMillis;
+    }
+
+    @Override
+    public long bytesSoFar() {
+        return emittedBytes;
     }
 
     @Override

@@ -63,18 +63,21 @@ public final class FutureRecords {
 
     /** @param millis the record's time, which is {@link WatermarkRule#NONE} once an operator has skipped it */
     boolean holds(long offset, long millis) {
-        boolean staysHeld = (certain && offset == heldOffset && millis == heldMillis)
-                || isInherited(offset, millis)
-                || (!allowed && neighbours.haveHeld(offset, millis));
-        if (!staysHeld && (allowed || !isAhead(millis))) {
+        if (!wouldHold(offset, millis)) {
             heldOffset = NO_OFFSET;
             return false;
         }
+        boolean staysHeld = staysHeld(offset, millis);
         heldAtCommit = offset == heldOffset ? heldAtCommit : commits.getAsLong();
         heldOffset = offset;
         heldMillis = millis;
         certain = staysHeld || commits.getAsLong() - heldAtCommit >= COMMITS_UNTIL_CERTAIN;
         return true;
+    }
+
+    /** As {@link #holds}, but the range does not stop. */
+    boolean wouldHold(long offset, long millis) {
+        return staysHeld(offset, millis) || (!allowed && isAhead(millis));
     }
 
     boolean awaitsCommit() {
@@ -96,6 +99,12 @@ public final class FutureRecords {
                                 + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
                                 + " allowingFutureTimes()")
                         .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset));
+    }
+
+    private boolean staysHeld(long offset, long millis) {
+        return (certain && offset == heldOffset && millis == heldMillis)
+                || isInherited(offset, millis)
+                || (!allowed && neighbours.haveHeld(offset, millis));
     }
 
     private boolean isInherited(long offset, long millis) {

@@ -16,8 +16,13 @@ public interface WatermarkRule {
     /** Tells how the last owner left the range. */
     default void onStart(Checkpoint checkpoint) {}
 
-    /** A watermark that holds after this record, or {@link #HOLD}. */
+    /** The watermark that this record calls for, or {@link #HOLD}. */
     long after(Records records, int index);
+
+    /** The watermark after a record, given the one before it and what {@link #after} has just said of it. */
+    default Watermark raise(Watermark before, long millis, Records records, int index) {
+        return before.raisedTo(millis);
+    }
 
     /** A watermark that holds when a read, begun at this time of day, has found nothing at the end of the partition. */
     default long atEnd(long askedMillis, long answeredNanos) {

@@ -9,11 +9,14 @@ import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlRecord;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.HungCall;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Settings;
@@ -53,11 +56,13 @@ class DeadlyDryCallsTest extends StagedCounts {
     /** What the function does for Eve, before it uses its context. */
     private final AtomicReference<Runnable> fate;
 
+    private final AtomicReference<String> failingKey;
     private final Map<String, ByteBuffer> traces = new HashMap<>();
     private int restarts;
 
     DeadlyDryCallsTest() {
         AtomicReference<Runnable> evesFate = new AtomicReference<>(() -> {});
+        AtomicReference<String> failing = new AtomicReference<>("");
         super(Job.reading(INPUT, Codecs.STRING, Codecs.LONG)
                 .eventTime(EventTime.of(Long::longValue, Duration.ZERO).lateTo(LATE))
                 .deadLetters(REJECTS)
@@ -66,9 +71,13 @@ class DeadlyDryCallsTest extends StagedCounts {
                     if (key.equals(EVE)) {
                         evesFate.get().run();
                     }
+                    if (key.equals(failing.get())) {
+                        throw new IllegalStateException("not yet");
+                    }
                     context.emit(COUNTS, key, millis);
                 }));
         this.fate = evesFate;
+        this.failingKey = failing;
     }
 
     @BeforeEach
@@ -99,6 +108,35 @@ class DeadlyDryCallsTest extends StagedCounts {
         assertThat(counts().size()).as("the other range goes on").isBetween(2, KEYS);
         assertThat(restarts).isBetween(1, 2);
         KnownBug.expectFailure("Y20", "but was: 2", () -> assertThat(restarts).isOne());
+    }
+
+    @Test
+    void aHangOnARecordWhoseTimeNoOtherRangeNeedsCostsOneRestart() {
+        fate.set(this::hang);
+        sendTogether(Map.entry(EVE, 0L), Map.entry(keyOfTheOtherRange(), 1L));
+        pass(300);
+
+        assertThat(restarts).isOne();
+        assertThat(counts()).hasSize(2);
+        assertThat(order(new Remedy.SkipRecord(EVES, true, false)).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        assertThat(only(REJECTS).extent().end()).isOne();
+        assertThat(problems()).isEmpty();
+        assertThat(restarts).isOne();
+    }
+
+    @Test
+    void aRangeThatHasOnlyQueuedTheRecordIsKeptFromHangingToo() {
+        String other = keyOfTheOtherRange();
+        failingKey.set(other);
+        fate.set(this::hang);
+        sendTogether(Map.entry(other, -9_000L), Map.entry(EVE, 0L), Map.entry(other, -5_000L));
+        pass(300);
+        failingKey.set("");
+        pass(300);
+
+        assertThat(restarts).isOne();
+        assertThat(counts()).hasSize(3);
+        assertThat(problems()).anyMatch(problem -> problem.contains("hung on the record at offset 2"));
     }
 
     @Test
@@ -418,9 +456,31 @@ class DeadlyDryCallsTest extends StagedCounts {
     }
 
     private void send(String key, long aheadMillis) {
+        sendTogether(Map.entry(key, aheadMillis));
+    }
+
+    @SafeVarargs
+    private void sendTogether(Map.Entry<String, Long>... aheadMillisByKey) {
         long nowMillis = world.timeline().wallMillis();
-        Entry record = new Entry(Codecs.STRING.encode(key), Codecs.LONG.encode(nowMillis + aheadMillis), List.of());
-        only(INPUT).produce(List.of(record), nowMillis, 0);
+        List<Entry> records = new ArrayList<>();
+        for (Map.Entry<String, Long> each : aheadMillisByKey) {
+            records.add(new Entry(
+                    Codecs.STRING.encode(each.getKey()), Codecs.LONG.encode(nowMillis + each.getValue()), List.of()));
+        }
+        only(INPUT).produce(records, nowMillis, 0);
+    }
+
+    private String keyOfTheOtherRange() {
+        Range other = operator.status().orElseThrow().ranges().stream()
+                .map(RangeStatus::range)
+                .filter(range -> !range.contains(0, Keys.hash(Codecs.STRING.encode(EVE))))
+                .findFirst()
+                .orElseThrow();
+        return IntStream.range(0, KEYS)
+                .mapToObj(key -> "k" + key)
+                .filter(key -> other.contains(0, Keys.hash(Codecs.STRING.encode(key))))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** As a kill does, which leaves no mark. */

@@ -16,6 +16,7 @@ import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
@@ -160,7 +161,7 @@ class ParkedCallTest {
         int[] zero = {0};
         int[] keyLength = {key.bytes().length};
         Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
-        return call.run(key, one, 0, Long.MIN_VALUE, false);
+        return call.run(key, one, 0, Watermark.NONE, false);
     }
 
     private static JobCall<?, ?> callOf(Function<Runnable, Coroutine> coroutines, Consumer<Context> function) {

@@ -584,7 +584,26 @@ class TimeUnderFaultsTest {
 
     @Test
     void aRecordFromTheFutureMakesNoEventLateInABacklog() {
-        start(() -> timed(byField()), 0);
+        start(() -> timed(byField().steppingAtMost(Duration.ofSeconds(2))), 0);
+        send("ann", now());
+        runSeconds(1);
+
+        readABacklogThatBeginsInTheFuture();
+
+        assertThat(published).containsExactly("out ann", "out ann", "out ann");
+    }
+
+    /** The log is byte for byte that of a sound record and a late one. Only the broker's limit on stamps keeps it from being written. */
+    @Test
+    void aRecordFromTheFutureThatIsItsPartitionsFirstIsBelievedInABacklog() {
+        start(() -> timed(byField().steppingAtMost(Duration.ofSeconds(2))), 0);
+
+        readABacklogThatBeginsInTheFuture();
+
+        assertThat(published).containsExactlyInAnyOrder("out ann", "late ann");
+    }
+
+    private void readABacklogThatBeginsInTheFuture() {
         cluster.workers().forEach(Machine::kill);
         long madeMillis = now();
         produce(scenario.partitionOf("ann"), "ann", madeMillis + 130_000, madeMillis + 130_000);
@@ -592,8 +611,6 @@ class TimeUnderFaultsTest {
         runSeconds(130);
         cluster.workers().forEach(cluster::boot);
         runSeconds(20);
-
-        KnownBug.expectFailure("K10", "late ann", () -> assertThat(published).doesNotContain("late ann"));
     }
 
     @Test

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides, once for all the ranges of its partition, whether a record gives a time after the reading of that time has hung. Every
- * range that has not read it waits before it, and says so. If all say so, the log says that the record gives no time, and they go
+ * range that has not read it waits before it, and says so, as does one that has passed it without using its time. If all say so,
+ * the log says that the record gives no time, and they go
  * on. Otherwise one may have gone by that time, so the others wait until they can read it too.
  *
  * <p>No range acts on that decision before the store's copy of the control state has it. A job that was recovered from an earlier
@@ -66,7 +67,7 @@ final class Inquiries {
 
     /** Whether it is known that those ranges must read the time, to agree with one that has. */
     boolean needsTime(CallSite site) {
-        return isOpen(site) && sites.isPassedByAny(site);
+        return isOpen(site) && sites.tenuresPast(site).anyMatch(tenure -> !hasNotRead(tenure, site));
     }
 
     Stream<String> problems() {

@@ -28,10 +28,9 @@ final class Sites {
                         .isPresent());
     }
 
-    boolean isPassedByAny(CallSite site) {
+    Stream<EpochState> tenuresPast(CallSite site) {
         return tenuresAt(site)
-                .flatMap(tenure -> roster.statusOf(tenure).stream())
-                .anyMatch(status -> status.offset() > site.offset());
+                .filter(tenure -> roster.statusOf(tenure).stream().anyMatch(status -> status.offset() > site.offset()));
     }
 
     Stream<EpochState> tenuresAt(CallSite site) {

@@ -35,6 +35,7 @@ import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
@@ -103,7 +104,8 @@ public final class JobCall<K, V> implements Context {
     private @Nullable Records records;
     private int index;
     private @Nullable Timer timer;
-    private long watermark;
+    private Watermark watermark = Watermark.NONE;
+    private @Nullable Runnable onContextUsed;
     private long leastNowMillis;
     private long timestampMillis;
     private boolean keyIsHot;
@@ -163,7 +165,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */
-    public Outcome run(CachedKey ofKey, Records batch, int indexInBatch, long atWatermark, boolean hot) {
+    public Outcome run(CachedKey ofKey, Records batch, int indexInBatch, Watermark atWatermark, boolean hot) {
         key = ofKey;
         records = batch;
         index = indexInBatch;
@@ -179,7 +181,7 @@ public final class JobCall<K, V> implements Context {
         leastNowMillis = due.timer().domain() == Timer.Domain.PROCESSING_TIME ? nowMillis : Long.MIN_VALUE;
         key = ofKey;
         timer = due.timer();
-        watermark = atWatermark;
+        watermark = Watermark.of(atWatermark);
         keyIsHot = false;
         return parking.start(code);
     }
@@ -220,6 +222,11 @@ public final class JobCall<K, V> implements Context {
         pinning = true;
     }
 
+    /** For the next attempt only: runs an action when the function first turns to state, timers or a service. */
+    void whenContextIsUsed(Runnable action) {
+        onContextUsed = action;
+    }
+
     /** See {@link StateAccess#peek}. */
     public void peek(boolean onlyPeeks) {
         access.peek(onlyPeeks);
@@ -250,6 +257,7 @@ public final class JobCall<K, V> implements Context {
         pinning = false;
         access.clear();
         emissions.clear();
+        timers.clear();
         key = null;
         records = null;
     }
@@ -314,6 +322,8 @@ public final class JobCall<K, V> implements Context {
         parking.requireItsThread();
         // A job may have caught the error that unwinds it. What it asks after that must not pass for what it waits for.
         parking.throwIfAbandoned();
+        timers.throwIfUnwinding();
+        useContext();
         if (refusal != null) {
             throw refusal;
         }
@@ -329,6 +339,7 @@ public final class JobCall<K, V> implements Context {
 
     @Override
     public TimerChanges timers() {
+        useContext();
         return timers;
     }
 
@@ -374,7 +385,16 @@ public final class JobCall<K, V> implements Context {
     }
 
     private Outcome attempt() {
-        return unlessRefused(runCode());
+        Outcome outcome = runCode();
+        onContextUsed = null;
+        return unlessRefused(timers.isUnwinding() && !parking.isAbandoned() ? runCode() : outcome);
+    }
+
+    private void useContext() {
+        if (onContextUsed != null) {
+            onContextUsed.run();
+            onContextUsed = null;
+        }
     }
 
     private Outcome runCode() {
@@ -418,14 +438,14 @@ public final class JobCall<K, V> implements Context {
     private boolean callFunction(Records batch) throws Exception {
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
-        if (timestampMillis <= watermark && stage.lateTopic() != null) {
+        if (stage.lateTopic() != null && watermark.hasReached(timestampMillis)) {
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
                     // The last function may have changed them.
                     decodedKey = decodeKey(batch, index);
                     value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
                 }
-                timestampMillis = watermark + 1;
+                timestampMillis = watermark.millis() + 1;
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;
@@ -440,8 +460,9 @@ public final class JobCall<K, V> implements Context {
             throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
         }
         // Before there is a watermark no time is late, and the one just after it would fit no window and no lifetime.
-        boolean ownTime = due.domain() == Timer.Domain.EVENT_TIME || !hasEventTime || watermark == WatermarkRule.NONE;
-        timestampMillis = ownTime ? due.atMillis() : watermark + 1;
+        boolean ownTime =
+                due.domain() == Timer.Domain.EVENT_TIME || !hasEventTime || watermark.millis() == WatermarkRule.NONE;
+        timestampMillis = ownTime ? due.atMillis() : watermark.millis() + 1;
         function.onTimer(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), due, this);
     }
 
@@ -511,6 +532,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     private KeyState keyState() {
+        useContext();
         if (!isKeyed()) {
             throw new IllegalStateException(
                     "stage " + stage.name() + " reads a topic that is not partitioned by key, so"

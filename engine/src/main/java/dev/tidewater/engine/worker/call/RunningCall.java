@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.KeyedTimer;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * seen stay the same for a while.
  */
 public final class RunningCall {
-    /** @param inTimestamp whether the code was only asked for the record's event time */
+    /** @param inTimestamp whether the code is doing what any range may have to do to learn the record's event time */
     public record Place(CallSite site, boolean inTimestamp) {}
 
     private static final long NONE = -1;
@@ -24,6 +25,7 @@ public final class RunningCall {
     private final AtomicLong offset = new AtomicLong(NONE);
     private final Stages stages;
     private final CallTrace trace;
+    private final Runnable onContextUsed = this::endJudging;
     private int partition;
     private boolean ahead;
     private byte[] viewed = new byte[0];
@@ -44,6 +46,15 @@ public final class RunningCall {
     /** Says of the call that is entered next that it runs on state which earlier calls may still change. */
     public void markAhead() {
         ahead = true;
+    }
+
+    /**
+     * Says of the call that is entered next that its record may raise the watermark. Until it uses its context it does what a dry
+     * call would, so if it hangs there, the partition's other ranges must be kept from hanging too.
+     */
+    public void markJudging(JobCall<?, ?> call) {
+        inTimestamp = true;
+        call.whenContextIsUsed(onContextUsed);
     }
 
     public void enterView(int jobPartition, byte[] key) {
@@ -67,16 +78,26 @@ public final class RunningCall {
     public void leave() {
         offset.setRelease(NONE);
         ahead = false;
+        inTimestamp = false;
         trace.leave();
     }
 
-    /** Reads a record's event time, which runs the job's codec and its timestamp function. */
+    /** Reads a record's event time, which runs the job's codec and its timestamp function. Another call may have been entered. */
     public long timeOf(BoundedLateness.Timestamps timestamps, int jobPartition, Records records, int index) {
+        long outer = offset.getPlain();
+        boolean outerAhead = ahead;
+        boolean outerInTimestamp = inTimestamp;
         inTimestamp = true;
         enter(jobPartition, records.offsets()[index]);
         long millis = timestamps.of(records, index);
         leave();
-        inTimestamp = false;
+        ahead = outerAhead;
+        inTimestamp = outerInTimestamp;
+        if (outer == TIMER) {
+            enter(jobPartition, Objects.requireNonNull(timer));
+        } else if (outer != NONE) {
+            enter(jobPartition, outer);
+        }
         return millis;
     }
 
@@ -85,9 +106,14 @@ public final class RunningCall {
         return site().map(site -> new Place(site, inTimestamp));
     }
 
+    private void endJudging() {
+        inTimestamp = false;
+        enter(partition, offset.getPlain());
+    }
+
     private void trace(int kind, int jobPartition, long which) {
         partition = jobPartition;
-        trace.enter(ahead ? kind + CallTrace.AHEAD : kind, jobPartition, which);
+        trace.enter(ahead && !inTimestamp ? kind + CallTrace.AHEAD : kind, jobPartition, which);
     }
 
     private Optional<CallSite> site() {

@@ -18,6 +18,7 @@ import dev.tidewater.engine.time.FutureRecords;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.RecordTimes;
+import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import java.util.ArrayDeque;
@@ -142,11 +143,11 @@ public final class Stages {
 
     /** Empty for a stage that reads a Kafka topic without event time. */
     public Optional<WatermarkRule> newWatermarkRule(
-            int partition, LongSupplier commits, UnaryOperator<BoundedLateness.Timestamps> guard) {
+            int partition, LongSupplier commits, UnaryOperator<BoundedLateness.Timestamps> guard, UsedTimes used) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
             return Optional.ofNullable(stage.eventTime())
-                    .map(time -> boundedLateness(stage, time, partition, commits, guard));
+                    .map(time -> boundedLateness(stage, time, partition, commits, guard, used));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
     }
@@ -162,7 +163,8 @@ public final class Stages {
             EventTime<?> time,
             int partition,
             LongSupplier commits,
-            UnaryOperator<BoundedLateness.Timestamps> guard) {
+            UnaryOperator<BoundedLateness.Timestamps> guard,
+            UsedTimes used) {
         int index = layout.locate(partition).index();
         int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
@@ -179,6 +181,7 @@ public final class Stages {
                         commits,
                         skip,
                         (offset, millis) -> !heldRecords.isEmpty()
-                                && heldRecords.contains(new HeldRecord(partition, new FutureRecord(offset, millis)))));
+                                && heldRecords.contains(new HeldRecord(partition, new FutureRecord(offset, millis)))),
+                used);
     }
 }

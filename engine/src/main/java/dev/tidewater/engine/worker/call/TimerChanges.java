@@ -6,6 +6,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
+import dev.tidewater.engine.time.Watermark;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,6 +20,15 @@ public final class TimerChanges implements Timers {
     /** A hold makes other timers wait too, and for nothing if the job did not count its timer from the time of day. */
     private static final long LONGEST_HOLD_MILLIS = Duration.ofHours(1).toMillis();
 
+    /** To settle a watermark may take a call of the job's function, which must not come in the middle of another. */
+    private static final class Unwinding extends Error {
+        private static final long serialVersionUID = 1L;
+
+        Unwinding() {
+            super("the engine will make this call again once it has worked out the watermark", null, false, false);
+        }
+    }
+
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
     private final TimeOfDay clock;
@@ -27,8 +37,13 @@ public final class TimerChanges implements Timers {
     /** Whether each is to be set. */
     private final Map<Timer, Boolean> changes = new LinkedHashMap<>();
 
-    private long watermark;
+    private Watermark watermark = Watermark.NONE;
     private long leastNowMillis;
+
+    /** Whether any call has asked for the watermark itself. Later ones are likely to, so it is settled before they begin. */
+    private boolean readsWatermark;
+
+    private boolean unwinding;
 
     /** The most doubtful time that the call was told, and how much later it may really have been. */
     private long toldMillis;
@@ -42,13 +57,33 @@ public final class TimerChanges implements Timers {
         this.clock = clock;
     }
 
-    void begin(long newWatermark, long newLeastNowMillis) {
+    void begin(Watermark newWatermark, long newLeastNowMillis) {
+        if (readsWatermark || unwinding) {
+            unwinding = false;
+            var _ = newWatermark.millis();
+        }
         leastNowMillis = newLeastNowMillis;
         watermark = newWatermark;
         doubtMillis = 0;
         if (!changes.isEmpty()) {
             changes.clear();
         }
+    }
+
+    /** Whether the call has asked what the watermark could not yet tell, and must be made again. */
+    boolean isUnwinding() {
+        return unwinding;
+    }
+
+    void throwIfUnwinding() {
+        if (unwinding) {
+            throw new Unwinding();
+        }
+    }
+
+    /** Lets go of the records that the watermark keeps. */
+    void clear() {
+        watermark = Watermark.NONE;
     }
 
     public boolean isEmpty() {
@@ -102,7 +137,17 @@ public final class TimerChanges implements Timers {
 
     @Override
     public long watermarkMillis() {
-        return watermark;
+        readsWatermark = true;
+        unwinding |= !watermark.isSettled();
+        throwIfUnwinding();
+        return watermark.millis();
+    }
+
+    @Override
+    public boolean isLate(long millis) {
+        unwinding |= !watermark.knowsWhetherItHasReached(millis);
+        throwIfUnwinding();
+        return watermark.hasReached(millis);
     }
 
     @Override

@@ -8,10 +8,10 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputQueue {
     /** Is shown a record that is not yet at the head. Returns whether to go on. */
     public interface Lookout {
-        boolean see(InputBatch batch, int index, long watermark);
+        boolean see(InputBatch batch, int index, Watermark before, boolean awaitsJudgement);
     }
 
     /** A watermark that holds if the partition has no record at this offset. */
@@ -33,11 +33,10 @@ public final class InputQueue {
         final InputBatch batch;
         final int[] indices;
 
-        /** The watermark before each, or null if the range has none. */
-        final long @Nullable [] watermarks;
+        /** The watermarks before and after each, or null if the range has none. */
+        final Watermark @Nullable [] before;
 
-        /** Which of them raise the watermark. */
-        final BitSet raising = new BitSet(0);
+        final Watermark @Nullable [] after;
 
         final int count;
 
@@ -47,12 +46,30 @@ public final class InputQueue {
         int taken;
         int seen;
 
-        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count, long untilOffset) {
+        Share(
+                InputBatch batch,
+                int[] indices,
+                Watermark @Nullable [] before,
+                Watermark @Nullable [] after,
+                int count,
+                long untilOffset) {
             this.batch = batch;
             this.indices = indices;
-            this.watermarks = watermarks;
+            this.before = before;
+            this.after = after;
             this.count = count;
             this.untilOffset = untilOffset;
+        }
+
+        /** The watermark after one of them, unless it is known not to raise that. */
+        @Nullable
+        Watermark raisedBy(int record) {
+            return before == null || after == null || before[record].equals(after[record]) ? null : after[record];
+        }
+
+        boolean awaitsJudgement(int record) {
+            Watermark raised = raisedBy(record);
+            return raised != null && raised.awaitsJudgement();
         }
     }
 
@@ -80,7 +97,7 @@ public final class InputQueue {
     /** The {@linkplain Records.Seal#visit visit} in which the log was last seen to have the batches of its read ends. */
     private long checkedVisit;
 
-    private long readWatermark = WatermarkRule.NONE;
+    private Watermark readWatermark = Watermark.NONE;
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
     private long queuedBytes;
@@ -134,7 +151,7 @@ public final class InputQueue {
         readEnds = new ReadEnds(checkpoint.readEnds());
         appendTimes = new AppendTimes(checkpoint);
         checkedVisit = 0;
-        readWatermark = checkpoint.watermark();
+        readWatermark = Watermark.of(checkpoint.watermark());
         nextRecordBytes = 0;
         problem = "";
         retryAtNanos = Long.MIN_VALUE;
@@ -173,6 +190,8 @@ public final class InputQueue {
         Share head = shares.getFirst();
         if (++head.taken == head.count) {
             queuedBytes -= shares.removeFirst().batch.bytes();
+            // Until it is settled it may keep the batch, which no budget counts any more.
+            var _ = watermark();
         }
     }
 
@@ -212,26 +231,52 @@ public final class InputQueue {
                 || (start != null && start.leads().stream().anyMatch(lead -> lead.offset() > offset));
     }
 
+    /** Whether it has read the record at this offset, and its position has yet to pass that. */
+    public boolean hasQueued(long offset) {
+        return position() <= offset && offset < readOffset;
+    }
+
     /** See {@link WatermarkRule#awaitsCommit}. */
     public boolean awaitsCommit() {
         return rule != null && rule.awaitsCommit();
     }
 
-    /** The watermark at that position. */
+    /** The watermark at that position. It may cost a call of the job's function. */
     public long watermark() {
+        return lazyWatermark().millis();
+    }
+
+    /** The same, for those who may not need to know it exactly. */
+    public Watermark lazyWatermark() {
         Share head = shares.peekFirst();
-        return head == null || head.watermarks == null ? readWatermark : head.watermarks[head.taken];
+        return head == null || head.before == null ? readWatermark : head.before[head.taken];
     }
 
     /** Whether the record at the head raises the watermark, whatever becomes of it. */
     public boolean headRaisesWatermark() {
         Share head = shares.getFirst();
-        return head.raising.get(head.taken);
+        Watermark raised = head.raisedBy(head.taken);
+        return raised != null && raised.hasReached(watermark() + 1);
+    }
+
+    /** Whether the record at the head may raise the watermark, and the function has yet to be run on it. */
+    public boolean headAwaitsJudgement() {
+        Share head = shares.getFirst();
+        return head.awaitsJudgement(head.taken);
+    }
+
+    /** See {@link Watermark#onAccepted}. */
+    public void onHeadAccepted() {
+        Share head = shares.getFirst();
+        Watermark raised = head.raisedBy(head.taken);
+        if (raised != null) {
+            raised.onAccepted();
+        }
     }
 
     /** The watermark once all that is queued has been processed. */
     public long readWatermark() {
-        return readWatermark;
+        return readWatermark.millis();
     }
 
     public long lag() {
@@ -283,8 +328,9 @@ public final class InputQueue {
         for (Share share : shares) {
             share.seen = Math.max(share.seen, share.taken);
             while (share.seen < share.count) {
-                long watermark = share.watermarks == null ? readWatermark : share.watermarks[share.seen];
-                if (!lookout.see(share.batch, share.indices[share.seen++], watermark)) {
+                int next = share.seen++;
+                Watermark watermark = share.before == null ? readWatermark : share.before[next];
+                if (!lookout.see(share.batch, share.indices[next], watermark, share.awaitsJudgement(next))) {
                     return;
                 }
             }
@@ -294,12 +340,17 @@ public final class InputQueue {
     /** The first watermark at or past a time that the head will have. The time must not be past {@link #readWatermark}. */
     public long watermarkReaching(long millis) {
         for (Share share : shares) {
-            if (share.watermarks != null && share.watermarks[share.count - 1] >= millis) {
-                int found = Arrays.binarySearch(share.watermarks, share.taken, share.count, millis);
-                return share.watermarks[found >= 0 ? found : -1 - found];
+            if (share.before != null && share.before[share.count - 1].hasReached(millis)) {
+                int notFound = Arrays.binarySearch(
+                        share.before,
+                        share.taken,
+                        share.count,
+                        Watermark.NONE,
+                        (each, _) -> each.hasReached(millis) ? 1 : -1);
+                return share.before[-1 - notFound].millis();
             }
         }
-        return readWatermark;
+        return readWatermark();
     }
 
     int partition() {
@@ -390,6 +441,7 @@ public final class InputQueue {
     void clear() {
         shares.clear();
         queuedBytes = 0;
+        readWatermark = Watermark.of(readWatermark.atLeast());
     }
 
     void offer(InputBatch batch) {
@@ -444,7 +496,7 @@ public final class InputQueue {
     Optional<IdleClaim> takeIdleClaim() {
         long watermark = idleWatermark;
         idleWatermark = WatermarkRule.NONE;
-        return watermark > readWatermark || !idleProblem.isEmpty()
+        return !readWatermark.hasReached(watermark) || !idleProblem.isEmpty()
                 ? Optional.of(new IdleClaim(this, readOffset, watermark))
                 : Optional.empty();
     }
@@ -470,7 +522,7 @@ public final class InputQueue {
     }
 
     void raiseWatermark(long watermark) {
-        readWatermark = Math.max(readWatermark, watermark);
+        readWatermark = readWatermark.raisedTo(watermark);
     }
 
     private Share shareOf(InputBatch batch) {
@@ -481,15 +533,15 @@ public final class InputQueue {
                 indices[count++] = i;
             }
         }
-        return new Share(batch, indices, null, count, batch.records().nextOffset());
+        return new Share(batch, indices, null, null, count, batch.records().nextOffset());
     }
 
     private Share timedShareOf(InputBatch batch, WatermarkRule clock, Checkpoint from) {
         Records records = batch.records();
         int[] indices = new int[records.count()];
-        long[] watermarks = new long[indices.length];
+        Watermark[] beforeEach = new Watermark[indices.length];
+        Watermark[] afterEach = new Watermark[indices.length];
         int count = 0;
-        BitSet raising = new BitSet(0);
         long untilOffset = records.nextOffset();
         long deadlineNanos = nanos.getAsLong() + MOST_NANOS_PER_BATCH;
         for (int i = 0; i < indices.length; i++) {
@@ -505,22 +557,26 @@ public final class InputQueue {
                 retryAtNanos = batch.readNanos() + HELD_RETRY_NANOS;
                 break;
             }
+            Watermark before =
+                    from.leads().isEmpty() ? readWatermark : readWatermark.raisedTo(from.watermarkAt(offset));
+            readWatermark = clock.raise(before, after, records, i);
             if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
-                watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
-                raising.set(count, after > watermarks[count]);
+                beforeEach[count] = before;
+                afterEach[count] = readWatermark;
                 indices[count++] = i;
             }
-            boolean readsClock = after > readWatermark || i % RECORDS_PER_CLOCK_READING == 0;
-            readWatermark = Math.max(readWatermark, after);
+            boolean readsClock = !readWatermark.equals(before) || i % RECORDS_PER_CLOCK_READING == 0;
             if (readsClock && offset >= readOffset && i + 1 < indices.length && nanos.getAsLong() > deadlineNanos) {
                 untilOffset = records.offsets()[i + 1];
                 break;
             }
         }
-        readWatermark = Math.max(readWatermark, from.watermarkAt(untilOffset));
-        Share share = new Share(batch, indices, watermarks, count, untilOffset);
-        share.raising.or(raising);
-        return share;
+        readWatermark = readWatermark.raisedTo(from.watermarkAt(untilOffset));
+        if (count == 0) {
+            // The batch is not queued, so the watermark must not keep it either.
+            var _ = readWatermark.millis();
+        }
+        return new Share(batch, indices, beforeEach, afterEach, count, untilOffset);
     }
 
     private boolean isOwn(int hash, long offset) {

@@ -80,6 +80,9 @@ final class CallRunner {
         if (pending.peeks) {
             workshop.running().markAhead();
         }
+        if (pending.awaitsJudgement && pending.attempts == 0) {
+            workshop.running().markJudging(call);
+        }
         enter(pending);
         onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
     }
@@ -106,7 +109,8 @@ final class CallRunner {
         return switch (pending.work) {
             case OfEvent event ->
                 call.run(pending.key.cached, event.batch().records(), event.index(), pending.watermark, hot);
-            case OfTimer timer -> call.fire(pending.key.cached, timer.timer(), pending.watermark, timer.nowMillis());
+            case OfTimer timer ->
+                call.fire(pending.key.cached, timer.timer(), pending.watermark.millis(), timer.nowMillis());
         };
     }
 

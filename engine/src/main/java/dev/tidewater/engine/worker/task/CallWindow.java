@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -125,11 +126,15 @@ final class CallWindow {
             return takeTurn(pending, hot);
         }
         InputBatch batch = input.headBatch();
+        Watermark watermark = input.lazyWatermark();
+        if (input.headAwaitsJudgement()) {
+            running.markJudging(spare);
+        }
         running.enter(partition, batch.records().offsets()[input.headIndex()]);
         spareHoldsEvent = true;
-        Outcome outcome = running.leave(spare.run(key, batch.records(), input.headIndex(), input.watermark(), hot));
+        Outcome outcome = running.leave(spare.run(key, batch.records(), input.headIndex(), watermark, hot));
         return outcome instanceof Outcome.Waits
-                ? park(calls.addEvent(key, batch, input.headIndex(), input.watermark(), nowMillis), outcome)
+                ? park(calls.addEvent(key, batch, input.headIndex(), watermark, nowMillis), outcome)
                 : outcome;
     }
 
@@ -218,9 +223,10 @@ final class CallWindow {
         return true;
     }
 
-    /** Discards every call that has not retired. The next owner makes them again. */
+    /** Discards every call that has not retired. Whoever reads their records again makes them again. */
     void close() {
         calls.all().forEach(this::discard);
+        calls.forgetLastEventOffset();
     }
 
     private Outcome takeTurn(PendingCall pending, boolean hot) {
@@ -247,7 +253,7 @@ final class CallWindow {
     private void advance(PendingCall pending, boolean hot) {
         if (pending.work instanceof OfTimer && (pending.phase == Phase.IDLE || pending.isStale())) {
             // The key's last call may have seen a higher one than was foreseen, and it must not go back.
-            pending.watermark = Math.max(pending.watermark, watermark());
+            pending.watermark = pending.watermark.raisedTo(watermark());
         }
         runner.advance(pending, hot);
         if (pending.predatesBlock && pending.hasFailed()) {
@@ -309,10 +315,11 @@ final class CallWindow {
         long before = calls.lastEventOffset();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
             long wallMillis = timers == null ? 0 : workshop.stages().clock().nowMillis();
-            input.lookAhead((batch, index, watermark) -> {
+            input.lookAhead((batch, index, watermark, awaitsJudgement) -> {
                 CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(key, batch, index, watermark, wallMillis);
+                    pending.awaitsJudgement = awaitsJudgement;
                     if (pending.key.events.size() == 1 || pending.key.misses) {
                         enqueue(pending, eventsToStart);
                     }

@@ -1,11 +1,13 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RunAheadBudget;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.input.InputQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -85,7 +87,10 @@ final class PendingCall {
     final RunAheadBudget.Share share;
 
     /** The one that the job sees. */
-    long watermark;
+    Watermark watermark;
+
+    /** See {@link InputQueue#headAwaitsJudgement}. */
+    boolean awaitsJudgement;
 
     Phase phase = Phase.IDLE;
 
@@ -120,7 +125,7 @@ final class PendingCall {
 
     long chargedBytes;
 
-    PendingCall(Key key, Work work, long watermark, long rank, RunAheadBudget.Share share) {
+    PendingCall(Key key, Work work, Watermark watermark, long rank, RunAheadBudget.Share share) {
         this.key = key;
         this.work = work;
         this.watermark = watermark;

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RunAheadBudget;
 import dev.tidewater.engine.worker.call.ServiceRequests;
@@ -87,6 +88,10 @@ final class PendingCalls {
         return lastEventOffset;
     }
 
+    void forgetLastEventOffset() {
+        lastEventOffset = -1;
+    }
+
     /** Event-time timers up to this go before the next event. */
     long watermark() {
         return processingTimers > 0 ? frozenWatermark : input.watermark();
@@ -129,7 +134,7 @@ final class PendingCalls {
     }
 
     /** Events must be added in order. */
-    PendingCall addEvent(CachedKey key, InputBatch batch, int index, long watermark, long nowMillis) {
+    PendingCall addEvent(CachedKey key, InputBatch batch, int index, Watermark watermark, long nowMillis) {
         // The time of day can jump back.
         latestNowMillis = Math.max(nowMillis, events.isEmpty() ? nowMillis(nowMillis) : latestNowMillis);
         OfEvent event = new OfEvent(batch, index, latestNowMillis);
@@ -147,7 +152,7 @@ final class PendingCalls {
             frozenNowMillis = nowMillis(nowMillis);
             processingTimers++;
         }
-        PendingCall pending = add(key, new OfTimer(timer, nowMillis), watermark, timerShare);
+        PendingCall pending = add(key, new OfTimer(timer, nowMillis), Watermark.of(watermark), timerShare);
         byTimer.put(timer, pending);
         return pending;
     }
@@ -190,7 +195,7 @@ final class PendingCalls {
         return switch (pending.work) {
             case OfEvent event ->
                 pending.key.events.getFirst() == pending
-                        && (timers == null || !timers.mayHaveDue(key, pending.watermark, event.nowMillis()));
+                        && (timers == null || !timers.mayHaveDue(key, pending.watermark.atMost(), event.nowMillis()));
             case OfTimer timer -> Objects.requireNonNull(timers).isNextOf(key, timer.timer(), watermark());
         };
     }
@@ -204,7 +209,7 @@ final class PendingCalls {
     }
 
     /** In a stage with no state no call becomes stale, but the records of one key still keep their order. */
-    private PendingCall add(CachedKey key, PendingCall.Work work, long watermark, RunAheadBudget.Share share) {
+    private PendingCall add(CachedKey key, PendingCall.Work work, Watermark watermark, RunAheadBudget.Share share) {
         Optional<ByteBuffer> recordKey = recordKeyOf(work);
         PendingCall.Key shared = recordKey.isPresent() ? recordKeys.get(recordKey.get()) : keys.get(key);
         if (shared == null) {

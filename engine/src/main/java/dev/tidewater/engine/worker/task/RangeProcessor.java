@@ -164,6 +164,12 @@ public final class RangeProcessor {
         window.close();
     }
 
+    /** Drops the calls that are under way, and has all that is queued read again. */
+    void rewind(Optional<WatermarkRule> rule) {
+        window.close();
+        input.start(sealed.advancedTo(position(), watermark()).withReadEnds(input.readEnds().stream()), rule);
+    }
+
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
         long offset = position();
         long watermark = watermark();
@@ -306,7 +312,9 @@ public final class RangeProcessor {
         long wallMillis = timers == null ? 0 : nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
             long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
-            boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);
+            boolean timersFirst = timers != null
+                    && timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
+                    && timers.mayBeDue(window.watermark(), nowMillis);
             if (!timersFirst && input.isEmpty()) {
                 break;
             }
@@ -357,7 +365,10 @@ public final class RangeProcessor {
             return keys.hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
         }
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
-            case Outcome.Done _ -> accept(key);
+            case Outcome.Done _ -> {
+                input.onHeadAccepted();
+                yield accept(key);
+            }
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
             case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;

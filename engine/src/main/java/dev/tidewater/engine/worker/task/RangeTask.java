@@ -3,17 +3,21 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.RecentFences;
 import dev.tidewater.engine.worker.commit.Participant;
@@ -59,6 +63,10 @@ public final class RangeTask implements Participant {
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
+
+    /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
+    private UsedTimes usedTimes = new UsedTimes(Long.MAX_VALUE);
+
     private boolean reportedLanded;
     private boolean requestsHaveEnded;
     private boolean leavesRequestsOpen;
@@ -145,6 +153,7 @@ public final class RangeTask implements Participant {
     public void tick() {
         if (processor != null) {
             processor.tick();
+            rewindIfPaused();
             if (processor.state().hasLanded() && !reportedLanded && phase == Phase.OPEN) {
                 reportedLanded = true;
                 log.landed(processor.state().lineage().bytes());
@@ -254,8 +263,36 @@ public final class RangeTask implements Participant {
         };
     }
 
-    /** What has only been queued counts as read, since it may be committed at any moment. */
+    /** What has only been queued counts as read, since it may be committed at any moment. What was passed without being used does not. */
     public Stream<UnreadTime> unreadTimes() {
+        return inquiries()
+                .filter(call -> !input.hasReadPast(call.site().offset())
+                        || wasPassedUnused(call.site().offset()))
+                .map(call -> new UnreadTime(epoch(), call.inquiry()));
+    }
+
+    private boolean wasPassedUnused(long offset) {
+        return offset < processor().checkpoint().offset() && !usedTimes.mayInclude(offset);
+    }
+
+    /** A record that is queued here has hung another worker. Read again, it stops this range before it can hang this one. */
+    private void rewindIfPaused() {
+        if (!workshop.skips().isEmpty()
+                && input.reading() == RangeStatus.Reading.WELL
+                && inquiries()
+                        .map(HungCall::site)
+                        .anyMatch(site -> input.hasQueued(site.offset())
+                                && workshop.skips().pausesTime(site))) {
+            processor().rewind(newWatermarkRule());
+        }
+    }
+
+    private Optional<WatermarkRule> newWatermarkRule() {
+        return workshop.stages()
+                .newWatermarkRule(range().partition(), workshop.committer()::counted, this::watched, usedTimes);
+    }
+
+    private Stream<HungCall> inquiries() {
         if (phase != Phase.OPEN) {
             return Stream.empty();
         }
@@ -263,9 +300,7 @@ public final class RangeTask implements Participant {
                 .inquiries()
                 .filter(call -> call.site()
                         .equals(workshop.stages()
-                                .siteOf(range().partition(), call.site().offset())))
-                .filter(call -> !input.hasReadPast(call.site().offset()))
-                .map(call -> new UnreadTime(epoch(), call.inquiry()));
+                                .siteOf(range().partition(), call.site().offset())));
     }
 
     /** An owner that hands its keys over has waited for its requests. Any other may have been fenced. */
@@ -294,10 +329,13 @@ public final class RangeTask implements Participant {
         if (!start.leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
-        input.start(
-                start,
-                workshop.stages()
-                        .newWatermarkRule(start.range().partition(), workshop.committer()::counted, this::watched));
+        if (!range().slice().equals(Slice.ALL)) {
+            usedTimes = new UsedTimes(start.leads().stream()
+                    .mapToLong(SlicePosition::offset)
+                    .max()
+                    .orElse(start.offset()));
+        }
+        input.start(start, newWatermarkRule());
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
         processor = new RangeProcessor(workshop, start, input, state);
         phase = Phase.OPEN;
@@ -321,9 +359,12 @@ public final class RangeTask implements Participant {
         return new BoundedLateness.Timestamps() {
             @Override
             public long of(Records records, int index) {
-                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index))
-                        ? WatermarkRule.NONE
-                        : workshop.running().timeOf(timestamps, partition, records, index);
+                return workshop.running().timeOf(timestamps, partition, records, index);
+            }
+
+            @Override
+            public boolean isWithheld(Records records, int index) {
+                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index));
             }
 
             @Override

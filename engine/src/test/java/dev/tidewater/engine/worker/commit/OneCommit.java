@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
@@ -76,6 +77,6 @@ final class OneCommit {
         int[] zero = {0};
         int[] keyLength = {key.bytes().length};
         Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
-        return call.run(key, one, 0, Long.MIN_VALUE, hot);
+        return call.run(key, one, 0, Watermark.NONE, hot);
     }
 }
