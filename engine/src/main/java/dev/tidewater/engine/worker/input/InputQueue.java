@@ -148,7 +148,7 @@ public final class InputQueue {
         rule = watermarkRule.orElse(null);
         watermarkRule.ifPresent(it -> it.onStart(checkpoint));
         readOffset = checkpoint.offset();
-        readEnds = new ReadEnds(checkpoint.readEnds());
+        readEnds = new ReadEnds(checkpoint.source().readEnds());
         appendTimes = new AppendTimes(checkpoint);
         checkedVisit = 0;
         readWatermark = Watermark.of(checkpoint.watermark());
@@ -211,7 +211,7 @@ public final class InputQueue {
         return readEnds.ends();
     }
 
-    /** For a checkpoint at a position; see {@link Checkpoint#unreadSinceMillis}. */
+    /** For a checkpoint at a position; see {@link SourcePosition#unreadSinceMillis}. */
     public long unreadSinceMillis(long position) {
         return appendTimes == null ? 0 : appendTimes.passTo(position);
     }
@@ -228,7 +228,7 @@ public final class InputQueue {
     /** Whether any of its keys has a watermark that comes from beyond this offset. In a joined range, some may be ahead of its reads. */
     public boolean hasReadPast(long offset) {
         return readOffset > offset
-                || (start != null && start.leads().stream().anyMatch(lead -> lead.offset() > offset));
+                || (start != null && start.source().leads().stream().anyMatch(lead -> lead.offset() > offset));
     }
 
     /** Whether it has read the record at this offset, and its position has yet to pass that. */
@@ -403,7 +403,7 @@ public final class InputQueue {
     long furthestOffset() {
         long furthest = Math.max(readOffset, readEnds.furthest());
         if (start != null) {
-            for (SlicePosition lead : start.leads()) {
+            for (SlicePosition lead : start.source().leads()) {
                 furthest = Math.max(furthest, lead.offset());
             }
         }
@@ -416,7 +416,9 @@ public final class InputQueue {
     }
 
     boolean isAtStart() {
-        return start != null && readOffset == start.offset() && start.leads().isEmpty();
+        return start != null
+                && readOffset == start.offset()
+                && start.source().leads().isEmpty();
     }
 
     long queuedBytes() {
@@ -558,7 +560,7 @@ public final class InputQueue {
                 break;
             }
             Watermark before =
-                    from.leads().isEmpty() ? readWatermark : readWatermark.raisedTo(from.watermarkAt(offset));
+                    from.source().leads().isEmpty() ? readWatermark : readWatermark.raisedTo(from.source().watermarkAt(offset));
             readWatermark = clock.raise(before, after, records, i);
             if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
                 beforeEach[count] = before;
@@ -571,7 +573,7 @@ public final class InputQueue {
                 break;
             }
         }
-        readWatermark = readWatermark.raisedTo(from.watermarkAt(untilOffset));
+        readWatermark = readWatermark.raisedTo(from.source().watermarkAt(untilOffset));
         if (count == 0) {
             // The batch is not queued, so the watermark must not keep it either.
             var _ = readWatermark.millis();

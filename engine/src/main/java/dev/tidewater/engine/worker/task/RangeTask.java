@@ -326,11 +326,11 @@ public final class RangeTask implements Participant {
     }
 
     private void begin(Checkpoint start) {
-        if (!start.leads().isEmpty()) {
+        if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
         if (!range().slice().equals(Slice.ALL)) {
-            usedTimes = new UsedTimes(start.leads().stream()
+            usedTimes = new UsedTimes(start.source().leads().stream()
                     .mapToLong(SlicePosition::offset)
                     .max()
                     .orElse(start.offset()));
