@@ -1,6 +1,6 @@
 # A2. A record that was rejected still moved the watermark
 
-**Open.** Rank 1, wrong answer. A record that the job's function rejects only after it has looked at state, timers or a service still moves the watermark, so one such record of today makes the rest of a backfill late. Check times before you use the context, or in the function that you give to `EventTime.of`.
+**Fixed**, as far as a rule that goes by the log can be. Rank 1, wrong answer. A record that is rejected only after the function has looked at state, timers or a service moves the watermark by at most the job's step.
 
 ## How it showed
 Found by an outside tester of `6bfbb9f`, who tested what a job's author relies on.
@@ -25,7 +25,7 @@ Most checks need no state, though, and any range can make those. So a record tha
 or has emitted more than any topic or any call may take, it moves nothing. This too follows from the log alone.
 A stage with no dead letters rejects nothing, but blocks. There only a leap of over a minute is run in this way, and none with `allowingFutureTimes()`.
 
-It costs each such record one more decoding and call for each range of its partition, on workers that may not own its key. That is at most a thousand records for each second of event time.
+At first it cost each such record one more decoding and call for each range of its partition, on workers that may not own its key. That is at most a thousand records for each second of event time.
 A range spends at most 100 ms on the times of one batch, and reads the rest again, so a slow function does not keep the worker from committing (`InputsTest.aBatchWhoseTimesAreSlowToReadIsTakenAPartAtATime`).
 A function that hangs before it uses its context can therefore cost one restart of each worker with a range of that partition, as a timestamp function can. That is [Y20](bug-Y20-a-hang-restarts-every-worker-of-a-partition.md).
 
@@ -39,7 +39,7 @@ On real processes, both first reproductions now give a count of 5, one dead lett
 
 ## Attacked
 A record of today that a filter rejected still made the rest of a backfill late. `WrongTimesTest.aRecordOfTodayThatTheJobRejectsMakesNoEventOfABackfillLate` and `aRejectedRecordOfTodayInTheMiddleOfABackfillClosesNoWindow`
-fail without the dry call. `aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate` is what is left, and is expected to fail.
+fail without the dry call. `aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate` was what was left, until [the limit on the step](#a-limit-on-the-step).
 
 At first the dry call saw only a `BadRecordException` from the function itself. A record that went to the dead letters through `OnFailure.DEAD_LETTER`, or because a codec refused what it emitted, still moved the watermark.
 `aRecordOfTodayOnWhichTheFunctionOrACodecFailsMakesNoEventOfABackfillLate` fails without the fix. 
@@ -63,3 +63,12 @@ It cannot take the verdict when it happens to be there and go on without it othe
 To believe a leap only once another record has confirmed it fails in the same way with two such records.
 
 So no rule keeps PR32 and PR58 and also ignores every rejected record. That is all that is proved. A design in which the ranges of a partition wait for each other's verdicts could do it, and would give up PR58 and moves that stop only their own range.
+
+## A limit on the step
+Rejection was never the whole cause. One outlier in a backfill of 100 made 89 events late, and would have done so had the job accepted it. `EventTime.steppingAtMost(d)` lets one record raise the watermark by at most d.
+It follows from the log alone, needs no clock and stores nothing. With d equal to the lateness, the 89 became 0 (`aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate`, under moves and crashes).
+
+It cannot be the default. A record that is a day after the last one is an outlier in a busy topic and the usual thing in a sparse one, and the two logs are the same up to there. With a default step, the sparse topic's windows would never close.
+For the same reason it does not guard a partition's first record, and n outliers in a row move the watermark by n steps.
+
+The dry call stays, since jobs that check times in a filter rely on it. It is [put off until the watermark is used](../decisions/lazy-dry-calls.md).

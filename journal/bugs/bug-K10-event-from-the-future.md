@@ -1,6 +1,6 @@
 # K10. One event from the future made its partition late for good
 
-**Open.** Rank 1, wrong answer. A new job's input refuses records that are stamped in the future, but one that a topic took before it had that limit, or in a job that began without it, is believed if it is first read in a backlog, and the events that were sent in between are then late. Set `message.timestamp.after.max.ms=120000` or `message.timestamp.type=LogAppendTime` on every input with event time.
+**Fixed**, as far as a reader can. Rank 1, wrong answer. No job begins on an input that takes records stamped in the future. One that the topic took before it had that limit moves the watermark by at most the job's step.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -27,7 +27,7 @@ So do the partition's other ranges. The leader passes on what the workers' check
 
 **In a backlog, only the broker could have told.** It alone sees when a record arrives. So an input with event time that Tidewater creates gets `message.timestamp.after.max.ms=120000`, and a new job refuses to start
 on one that has neither such a limit nor `LogAppendTime` (`StampLimits`). The sender of such a record then gets an error, and nothing was acknowledged. That costs a new job on an existing topic one change of its settings.
-A job that exists, or that starts from a savepoint, goes on, and `status` reports a problem until the topic has the limit. The leader looks every ten seconds, so it also sees a topic that is changed or created again.
+A job that exists goes on, and `status` reports a problem until the topic has the limit. The leader looks every ten seconds, so it also sees a topic that is changed or created again.
 The job does not set the limit itself, since that would make other people's senders fail. One that may not read the topic's settings goes on, and `status` reports that as a problem.
 
 A clock before the year 2000 is taken for a test's, and judges nothing. The test kit's starts at 0.
@@ -76,4 +76,8 @@ To refuse or stop a job whose input lacks the limit would not help. The topic ta
 
 What is proved is that no reader can tell, if no range read the record while it was still ahead and lived to commit that. A range that hears of it only after it has read the record, because it or the witness was cut off from the leader, is in the same position, since it may not wait for its neighbours (PR58).
 
-`anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. `aRecordFromTheFutureMakesNoEventLateInABacklog` is the first, and is expected to fail.
+`anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. `aRecordFromTheFutureThatIsItsPartitionsFirstIsBelievedInABacklog` is the first.
+
+## Restored jobs, and the step
+A job from a savepoint was let through without the broker's limit, although it has the longest backlog to read. It is refused like a new one (`ChangingInputIT.afterGrowthNothingWrongComesOutAndANewJobGoesOnWithTheState`).
+The limit does nothing about what the topic holds already. For that there is [the limit on a step](bug-A2-rejected-record-moves-watermark.md#a-limit-on-the-step), with which `aRecordFromTheFutureMakesNoEventLateInABacklog` passes.

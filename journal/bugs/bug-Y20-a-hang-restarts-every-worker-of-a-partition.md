@@ -1,6 +1,6 @@
 # Y20. A function that hangs before it uses its context can restart every worker of a partition
 
-**Open.** Rank 3, broken promise. In a stage with event time, a function that hangs or exhausts the heap before it uses any state, timer or service can cost one restart of each worker that has a range of that partition, and not just one. If only some of those workers hang, all the partition's ranges that have yet to read that record are blocked. Read some state before any step that may not end, or move that step into a service.
+**Open.** Rank 3, broken promise. In a stage with event time, a function that hangs or exhausts the heap before it uses any state, timer or service costs one restart of each worker that needs that record's time, and not just one. Read some state before any step that may not end, or move that step into a service.
 
 ## How it showed
 Who found it is not recorded.
@@ -12,7 +12,7 @@ The fix of [A2](bug-A2-rejected-record-moves-watermark.md) has every range of a 
 In a stage with dead letters that is most records of a slow topic. In one without, it is only a leap of over a minute.
 
 ## Fix
-None has been built. The fix of A2 stays, since without it events are wrongly late, and this costs only time. Three ways were considered.
+No whole fix has been built. The fix of A2 stays, since without it events are wrongly late, and this costs only time. Three ways were considered.
 
 - Another range could wait until the key's owner has survived the call. It would then stop whenever that owner's range is blocked or behind, which PR58 forbids too, and every step of the watermark would wait for a message.
 - It could give up after a short time and believe the record. Timing would then say which events are late (PR32), and the thread would still be lost.
@@ -23,3 +23,11 @@ Without that they would differ on which events are late. A call in another proce
 
 ## Test
 `DeadlyDryCallsTest.aFunctionThatHangsBeforeItUsesItsContextCostsOneRestart` is expected to fail. Its set-up checks that no worker is restarted twice, that the hang is named, and that the other range goes on.
+
+## What lazy dry calls have closed
+[A range makes a dry call only for a record on which its watermark rests](../decisions/lazy-dry-calls.md). If a later record overtakes the deadly one before the next commit, only its owner hangs (`aHangOnARecordWhoseTimeNoOtherRangeNeedsCostsOneRestart`).
+A range that has only queued the record when the hang is logged reads it again, and waits before it (`aRangeThatHasOnlyQueuedTheRecordIsKeptFromHangingToo`).
+
+What is left is a range that needs the record's time within `call-timeout` of the first hang, because the record is the newest at a commit, or would make an event late or a timer due. In a slow topic that is most records.
+Take two runs in which Eve's range is blocked before her record, and Ann's older event is behind that record in another range. In one run the function rejects Eve's record just before `call-timeout`, and in the other it never returns.
+Ann's range cannot wait for Eve's, so it must make the call, and the runs are the same until the timeout. Only the price of giving up could be lower, by a call in another process. That has not been built. No answer is wrong either way.

@@ -17,7 +17,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - The large keys of timers are outside any budget of memory.
 
 **Remedies and upgrades**
-- With `--all-late` and `--dead-letter`, `skip-record` drops the other late records, although its confirmation seems to say that they go to the topic.
 - A new build that replays an earlier one's control log may keep a snapshot to go back to whose runs have been collected.
 - If a journal loses its fence, the leader dies and the fenced worker commits on, an output may refuse that worker until its broker restarts.
 

@@ -194,13 +194,15 @@ class ChangingInputIT {
                         .succeeds())
                 .contains("Copied " + 3 * KEYS + " records");
         send("more-ticks", 6, 15, 16);
-limitStamps("more-ticks", 3_600_000);
-try (TestCluster lax = new TestCluster(directory.resolve("unlimited"))) {
- Run run = lax.upCold(Stream.concat(restore.stream(), Stream.of("--name=second", "--param=input=more-ticks", "--fresh-input")).toArray());
- assertThat(run.exitCode()).isNotZero();
- assertThat(run.output()).contains("topic more-ticks", "message.timestamp.after.max.ms=120000");
-}
-limitStamps("more-ticks", 120_000);
+        limitStamps("more-ticks", 3_600_000);
+        try (TestCluster lax = new TestCluster(directory.resolve("unlimited"))) {
+            Run run = lax.upCold(Stream.concat(
+                            restore.stream(), Stream.of("--name=second", "--param=input=more-ticks", "--fresh-input"))
+                    .toArray());
+            assertThat(run.exitCode()).isNotZero();
+            assertThat(run.output()).contains("topic more-ticks", "message.timestamp.after.max.ms=120000");
+        }
+        limitStamps("more-ticks", 120_000);
         try (TestCluster second = new TestCluster(directory.resolve("second"))) {
             second.upCold(Stream.concat(
                                     restore.stream(),
@@ -314,7 +316,8 @@ limitStamps("more-ticks", 120_000);
     @Test
     @Order(6)
     void aNewJobsInputTakesNoRecordThatIsStampedInTheFuture() throws Exception {
-        create("lax", 1); limitStamps("lax", 3_600_000);
+        create("lax", 1);
+        limitStamps("lax", 3_600_000);
         List<String> options = List.of(
                 "--jar=" + jar,
                 "--bootstrap=" + kafka.bootstrap(),
@@ -391,7 +394,8 @@ limitStamps("more-ticks", 120_000);
     private static void create(String topic, int partitions) {
         await().atMost(Run.PATIENCE)
                 .ignoreExceptions()
-                .until(() -> admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1).configs(Map.of("message.timestamp.after.max.ms", "120000"))))
+                .until(() -> admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1)
+                                        .configs(Map.of("message.timestamp.after.max.ms", "120000"))))
                                 .all()
                                 .get()
                         == null);

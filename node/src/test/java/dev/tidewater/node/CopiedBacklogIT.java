@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -46,7 +47,8 @@ class CopiedBacklogIT {
             send(kafka, "ticks", 2, partition -> partition == 0, 1, 5);
             send(kafka, "ticks", 2, partition -> partition == 1, 1, 5);
             try (Admin admin = kafka.admin()) {
-                admin.createTopics(List.of(new NewTopic("copy", 3, (short) 1)))
+                admin.createTopics(List.of(new NewTopic("copy", 3, (short) 1)
+                                .configs(Map.of("message.timestamp.after.max.ms", "120000"))))
                         .all()
                         .get();
                 await().atMost(Run.PATIENCE)

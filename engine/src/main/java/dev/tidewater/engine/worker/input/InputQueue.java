@@ -559,8 +559,9 @@ public final class InputQueue {
                 retryAtNanos = batch.readNanos() + HELD_RETRY_NANOS;
                 break;
             }
-            Watermark before =
-                    from.source().leads().isEmpty() ? readWatermark : readWatermark.raisedTo(from.source().watermarkAt(offset));
+            Watermark before = from.source().leads().isEmpty()
+                    ? readWatermark
+                    : readWatermark.raisedTo(from.source().watermarkAt(offset));
             readWatermark = clock.raise(before, after, records, i);
             if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
                 beforeEach[count] = before;
