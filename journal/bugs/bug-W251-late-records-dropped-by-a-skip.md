@@ -1,4 +1,4 @@
-# T1. A skip of all late records dropped those that the dead letters could have taken
+# W251. A skip of all late records dropped those that the dead letters could have taken
 
 **Fixed.** Rank 1, lost data.
 

@@ -1,4 +1,4 @@
-# T2. Records with no Kafka timestamp went to a window of 1969
+# W252. Records with no Kafka timestamp went to a window of 1969
 
 **Fixed.** Rank 1, wrong answer.
 
