@@ -28,6 +28,14 @@ public interface Codec<T> {
     }
 
     /**
+     * The codec that is used where this one is given for keys, or for a map's keys. A key is found by its bytes, so it must leave out
+     * what equal keys may differ in, such as the order of a map. Each call must return an equal codec.
+     */
+    default Codec<T> forKeys() {
+        return this;
+    }
+
+    /**
      * Names the layout of the bytes that it writes, with a version, as in {@code meter/2}. An upgrade is refused unless the
      * new codec reads every format that its state has been written in. The empty name is not checked.
      */
@@ -54,6 +62,14 @@ public interface Codec<T> {
      * leaves that to them. It may say here what each part stands for, which then cannot change in the records between stages.
      */
     default String describeFields() {
+        return "";
+    }
+
+    /**
+     * As {@link #describeFields}, with more detail, such as {@link RecordFormat#NEVER_NULL} before the type of a field that cannot be
+     * null. It is no part of a key's identity, and an upgrade compares it only if both versions have it.
+     */
+    default String describeValues() {
         return "";
     }
 

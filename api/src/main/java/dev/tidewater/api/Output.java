@@ -14,6 +14,7 @@ public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec,
     }
 
     public Output {
+        keyCodec = keyCodec.forKeys();
         if (kind == Kind.INTERNAL && !INTERNAL_NAME.matcher(topic).matches()) {
             throw new IllegalArgumentException(
                     "'" + topic + "' cannot name an internal topic; use up to 100 letters, digits, '-' and '_'");

@@ -29,6 +29,9 @@ public final class RecordFormat {
     /** Comes between a description and a second one of the same type that says more. That counts only if both versions have one. */
     public static final String IN_DETAIL = " in detail ";
 
+    /** Comes before a type in {@link Codec#describeValues}. */
+    public static final String NEVER_NULL = "primitive-";
+
     private static final String START = "record/1[";
     private static final Pattern DESCRIPTION = Pattern.compile(Pattern.quote(START) + "([^]]*)]");
     private static final Pattern DETAILS = Pattern.compile(IN_DETAIL + DESCRIPTION.pattern());
@@ -177,8 +180,11 @@ public final class RecordFormat {
     }
 
     private void compare(Pair types, String path) {
-        Definition now = define(types.readerType(), reader);
-        Definition then = define(types.storedType(), stored);
+        if (types.readerType().startsWith(NEVER_NULL) && !types.storedType().startsWith(NEVER_NULL)) {
+            obstacles.add(ROOT + path + " is declared as a primitive, but may be stored as null; give it a boxed type");
+        }
+        Definition now = define(types.readerType().replace(NEVER_NULL, ""), reader);
+        Definition then = define(types.storedType().replace(NEVER_NULL, ""), stored);
         if (now.label().equals(ANY) || then.label().equals(ANY) || !compared.add(types)) {
             return;
         }

@@ -45,7 +45,7 @@ final class StageParts<K, V> implements Cloneable {
         this.name = input;
         this.input = input;
         this.isInternal = isInternal;
-        this.keyCodec = keyCodec;
+        this.keyCodec = keyCodec.forKeys();
         this.valueCodec = valueCodec;
     }
 

@@ -13,7 +13,7 @@ public final class Input<K, V> {
     Input(JobHarness harness, String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
         this.harness = harness;
         this.topic = topic;
-        this.keyCodec = keyCodec;
+        this.keyCodec = keyCodec.forKeys();
         this.valueCodec = valueCodec;
     }
 

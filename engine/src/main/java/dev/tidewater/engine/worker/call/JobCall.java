@@ -448,7 +448,12 @@ public final class JobCall<K, V> implements Context {
     @SuppressWarnings("NullAway") // Only a stage that is not keyed gets this far without a key.
     private K decodeKey(Records records, int index) {
         int length = records.keyLengths()[index];
-        return length < 0 ? null : stage.keyCodec().decode(records.data(), records.keyStarts()[index], length);
+        if (length < 0) {
+            return null;
+        }
+        return stage.isInternal()
+                ? stage.keyCodec().decode(records.data(), records.keyStarts()[index], length)
+                : stage.keyCodec().decodeInput(records.data(), records.keyStarts()[index], length);
     }
 
     @SuppressWarnings("NullAway") // Only a stage that has asked for them is given null values.
