@@ -1,6 +1,6 @@
-# TF5. A missing primitive can be read as 0 if its class has a setter or a creator
+# TF5. A missing primitive could be read as 0 if its class had a setter or a creator
 
-**Open.** Rank 2, wrong answer. If a JSON input's class has a setter or a creator, a record that lacks a primitive with no setter of its own is read with 0 for it, unless that field is private and no code assigns it. Use a Java record, or mark the field `@JsonProperty`.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 Found by a tester of earlier fixes, who had written none of the code.
@@ -8,20 +8,14 @@ A class had a private `long kwh` behind a getter, and a setter for `meter`. The 
 
 ## Cause
 The fix of [TA2](bug-TA2-sound-json-inputs-refused.md) assumed that any setter or creator may have worked out any field behind a getter.
+A first repair required the private fields that no code at all assigns. That missed an initializer, a constructor that Jackson never calls, a field that is not private, and a class with two setters for one field.
 
 ## Fix
-Fixed for the class that showed it. `UnassignedFields` reads the class files of an input's class and of those nested with it. A private field that none of them assigns can only be filled by Jackson, so the sender must give it.
-That costs one reading of those files in each process. A field that another class sets by reflection is now required too; `@JsonSetter(nulls = Nulls.SKIP)` makes it optional.
+Such a primitive may be absent only if it has come out as other than zero, or if code that Jackson calls can assign it (`JsonPrimitives`). `AssignedFields` follows the calls from the creator, the setters and the field's getter
+through the class files of that package. A constant zero does not count as an assignment. Of two setters for one field, one must have been called.
 
-What is left is a field that some code does assign, such as an initializer or a constructor that Jackson never calls, or one that is not private. So is a class whose file cannot be read, or has a string with the field's name.
-So is the other case of TA2: no setter is required in a class with more properties than fields.
-
-The value cannot tell these from sound inputs, since a field that is worked out may come to 0. Nor can a missing assignment, since a setter may raise a flag only for some values. Refusing them all would bring TA2 back.
-Following the calls from the constructor and the setters that Jackson uses would settle more cases, including the one in the test. That has not been built.
+Requiring every primitive would need no class files, but brings TA2 back for programs that the manual allows. Refusing every zero would make a dead letter of a length or a flag that is rightly zero.
+A field that only another package's code assigns counts as not worked out, so its zero is a bad record; `@JsonSetter(nulls = Nulls.SKIP)` makes it optional.
 
 ## Test
-`JsonInputsTest.aPrimitiveThatNoCodeAssignsMustBeGivenDespiteASetterOrACreator` fails without the fix, and `oneThatIsWorkedOutNeedNotBeEvenIfItComesToZero` guards TA2.
-`MissingPrimitiveTest.aPrimitiveThatOnlyAnUnusedConstructorAssignsMustBeGiven` is expected to fail.
-
-## Attacked
-A new tester, on real processes, reran the first case, which held.
+`MissingPrimitiveTest` has each of those classes. `JsonInputsTest.oneThatIsWorkedOutNeedNotBeEvenIfItComesToZero` guards TA2.

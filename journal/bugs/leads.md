@@ -4,11 +4,7 @@ Testers who had written none of the code suspected these, mostly by reading it. 
 Nearly every part that such testers looked at had bugs that the project's own checks had missed, and so had many of the fixes. Expect more where they did not look.
 
 **Codecs**
-- An upgrade of JSON state from `Long` to `long` is accepted although nulls are stored. Such a value would then block its range.
-- A decimal in an input's field of type `Object` is rounded to a `double`. A time with a zone comes back in UTC.
-- A `LinkedHashMap` that is the whole of a JSON state is not checked for its order.
 - The keys of outputs and of undeclared maps are not checked for getters with no fixed order.
-- An import may round a number whose type has been narrowed.
 
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.

@@ -26,7 +26,7 @@ import org.apache.avro.specific.SpecificRecord;
 import org.apache.avro.util.ClassSecurityValidator;
 
 /**
- * An Avro record in the binary encoding. Needs {@code avro} 1.12.2 or later.
+ * An Avro record in the binary encoding. Needs {@code avro} 1.12.2 or later. Its text is read as {@code String}.
  *
  * <p>Such bytes can be read only with the schema that wrote them. They are bare unless {@link #fingerprinted} or
  * {@link #registered} puts a header in front that names it, which is what lets a schema change.
@@ -178,7 +178,9 @@ public final class AvroCodec<T> implements Codec<T> {
             throw bad(e.toString());
         }
         try {
-            return version.reader().read(null, DecoderFactory.get().binaryDecoder(bytes, headerEnd, bodyLength, null));
+            T value =
+                    version.reader().read(null, DecoderFactory.get().binaryDecoder(bytes, headerEnd, bodyLength, null));
+            return AvroStrings.inDecoded(schema, value);
         } catch (SecurityException e) {
             // Avro does not trust a class that the schema names, which is no fault of this record.
             throw e;

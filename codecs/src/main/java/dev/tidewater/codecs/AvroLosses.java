@@ -31,7 +31,7 @@ record AvroLosses(GenericData model, boolean checksText) {
         } else if (type == Schema.Type.MAP && value instanceof Map<?, ?> entries) {
             if (entries.keySet().stream().map(String::valueOf).distinct().count() < entries.size()) {
                 throw new IllegalArgumentException(
-                        "cannot write a map that has one key twice, as a String and as a Utf8; Avro reads keys as Utf8");
+                        "cannot write a map that has one key twice, as a String and as a Utf8");
             }
             entries.forEach((key, each) -> {
                 requireWholeText(key);

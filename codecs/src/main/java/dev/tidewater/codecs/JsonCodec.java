@@ -37,24 +37,35 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectReader reader;
     private final ObjectReader inputReader;
     private final ObjectWriter writer;
+    private final ObjectWriter outputWriter;
     private final ObjectMapper mapper;
     private final JsonLosses losses;
     private final boolean sortsSets;
+    private final boolean isForKeys;
 
-    private JsonCodec(Class<T> type, ObjectMapper mapper, boolean sortsSets) {
+    /** Made when it is first asked for, and then kept, since declarations are compared by their codecs. */
+    private @Nullable JsonCodec<T> forKeys;
+
+    private JsonCodec(Class<T> type, ObjectMapper mapper, boolean sortsSets, boolean isForKeys) {
         this.type = type;
         this.mapper = mapper;
         this.reader = mapper.readerFor(type).with(withAnyNames(mapper));
         this.inputReader = JsonInputs.checkedIn(mapper).readerFor(type);
         this.sortsSets = sortsSets;
-        ObjectMapper writing = JsonEmptyObjects.refusedIn(mapper);
-        this.writer = (sortsSets ? JsonSets.sortedIn(writing) : writing).writerFor(type);
-        this.losses = new JsonLosses(mapper);
+        this.isForKeys = isForKeys;
+        ObjectMapper plain = JsonEmptyObjects.refusedIn(mapper);
+        ObjectMapper publishing = isForKeys ? plain : JsonOrderedMaps.keptIn(plain, type);
+        // Other programs expect ISO 8601, which has offsets and no regions.
+        ObjectMapper storing = isForKeys ? plain : JsonZones.keptIn(publishing);
+        this.outputWriter = (sortsSets ? JsonSets.sortedIn(publishing) : publishing).writerFor(type);
+        this.writer = (sortsSets ? JsonSets.sortedIn(storing) : storing).writerFor(type);
+        this.losses = new JsonLosses(mapper, isForKeys);
     }
 
     /**
      * Unknown fields are ignored, and a missing field is null. A record is bad if a primitive field is missing, a field
      * is repeated, a number is quoted, would be rounded or is too large for its type, text follows the value, or the type's constructor throws.
+     * So is an input that has a missing field under another spelling, or inside an envelope.
      * A {@code Set} is written in the order of its elements' JSON, unless its declared type has an order of its own.
      */
     public static <T> JsonCodec<T> of(Class<T> type) {
@@ -62,7 +73,7 @@ public final class JsonCodec<T> implements Codec<T> {
     }
 
     public static <T> JsonCodec<T> of(Class<T> type, ObjectMapper mapper) {
-        return new JsonCodec<>(type, mapper, JsonFields.hasUnorderedSet(type, mapper));
+        return new JsonCodec<>(type, mapper, JsonFields.hasUnorderedSet(type, mapper), false);
     }
 
     // Keeps stored keys with a set in them reachable. Off by default, since equal keys can then have different bytes.
@@ -70,12 +81,23 @@ public final class JsonCodec<T> implements Codec<T> {
     // was measured. See journal/bugs/bug-A17-five-silent-mistakes.md.
     /** Writes sets as they iterate, as release 0.1 did, for keys that it has stored. Equal sets can then be different keys. */
     public JsonCodec<T> withUnsortedSets() {
-        return new JsonCodec<>(type, mapper, false);
+        return new JsonCodec<>(type, mapper, false, isForKeys);
     }
 
-    /** The settings of {@link #of(Class)}, to add to: a module for {@code java.time}, say. */
+    /** A key's maps are all sorted, and its times have no regions. */
+    @Override
+    public synchronized Codec<T> forKeys() {
+        if (forKeys == null) {
+            forKeys = isForKeys ? this : new JsonCodec<>(type, mapper, sortsSets, true);
+        }
+        return forKeys;
+    }
+
+    /** The settings of {@link #of(Class)}, to add to: a naming strategy, say. */
     public static JsonMapper.Builder mapper() {
         return JsonMapper.builder()
+                .addModule(new JsonTimes())
+                .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
                 .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -97,12 +119,20 @@ public final class JsonCodec<T> implements Codec<T> {
     @Override
     public String keyFormat() {
         JsonFields.requireFixedOrder(type, mapper);
-        return sortsSets ? format() + "/sorted-sets" : format();
+        // A time that is copied from an input is another key if the input is read in UTC.
+        boolean keepsOffsets = !mapper.isEnabled(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+                && JsonFields.hasOffset(type, mapper);
+        return format() + (sortsSets ? "/sorted-sets" : "") + (keepsOffsets ? "/offsets" : "");
     }
 
     @Override
     public String describeFields() {
         return JsonFields.describe(type, mapper);
+    }
+
+    @Override
+    public String describeValues() {
+        return JsonFields.describeValues(type, mapper);
     }
 
     /**
@@ -132,9 +162,9 @@ public final class JsonCodec<T> implements Codec<T> {
     /** The type need not be readable. If it has no properties itself, as a sealed interface of records, the value's own are written. */
     @Override
     public byte[] encodeOutput(T value) {
-        byte[] bytes = write(writer, value);
+        byte[] bytes = write(outputWriter, value);
         if (value.getClass() != type && isWrittenAsDeclared()) {
-            byte[] own = write(writer.forType(value.getClass()), value);
+            byte[] own = write(outputWriter.forType(value.getClass()), value);
             if (Arrays.equals(bytes, NO_PROPERTIES)) {
                 bytes = own;
             } else if (!treeOf(bytes).equals(treeOf(own))) {
@@ -220,9 +250,9 @@ public final class JsonCodec<T> implements Codec<T> {
             // The fault is the job's, and would send every record to the dead letters.
             throw new IllegalStateException("Jackson cannot build a " + type.getName() + ": " + reasonFor(e), e);
         } catch (JacksonException e) {
-            throw bad(e.getOriginalMessage());
+            throw bad(e.getOriginalMessage() + RegistryFraming.hintFor(bytes, offset, length));
         } catch (IOException e) {
-            throw bad(e.toString());
+            throw bad(e + RegistryFraming.hintFor(bytes, offset, length));
         }
         if (value == null) {
             throw bad("it is null");

@@ -19,6 +19,9 @@ import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonObjectFormatVisitor
 import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonStringFormatVisitor;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import dev.tidewater.api.RecordFormat;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks Jackson how it writes one type, so that annotations and the mapper's settings count. */
@@ -36,14 +40,35 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
 
     private JsonFields() {}
 
+    /** A stored key's description must never change, so the times that {@link JsonTimes} adds have no type here. */
     static String describe(Class<?> type, ObjectMapper mapper) {
-        return Shape.describe(mapper.constructType(type), each -> shapeOf(each, mapper));
+        return Shape.describe(
+                mapper.constructType(type),
+                each -> JsonTimes.writes(each, mapper) ? Shape.any() : shapeOf(each, mapper));
+    }
+
+    static String describeValues(Class<?> type, ObjectMapper mapper) {
+        return Shape.describe(mapper.constructType(type), each -> {
+            Shape<JavaType> shape = shapeOf(each, mapper);
+            return each.isPrimitive() && !type.isPrimitive()
+                    ? Shape.of(RecordFormat.NEVER_NULL + shape.label())
+                    : shape;
+        });
     }
 
     static boolean hasUnorderedSet(Class<?> type, ObjectMapper mapper) {
+        return has(type, mapper, JsonSets::isUnordered);
+    }
+
+    static boolean hasOffset(Class<?> type, ObjectMapper mapper) {
+        return has(
+                type, mapper, each -> each.hasRawClass(OffsetDateTime.class) || each.hasRawClass(ZonedDateTime.class));
+    }
+
+    private static boolean has(Class<?> type, ObjectMapper mapper, Predicate<JavaType> wanted) {
         AtomicBoolean found = new AtomicBoolean();
         String unused = Shape.describe(mapper.constructType(type), each -> {
-            found.compareAndSet(false, JsonSets.isUnordered(each));
+            found.compareAndSet(false, wanted.test(each));
             return shapeOf(each, mapper);
         });
         return found.get();

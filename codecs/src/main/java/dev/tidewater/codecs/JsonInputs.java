@@ -47,10 +47,13 @@ final class JsonInputs extends BeanDeserializerModifier {
 
     private final boolean onlyFinite;
     private final boolean indexesEnums;
+    private final boolean checksTimes;
 
     private JsonInputs(ObjectMapper mapper) {
         this.onlyFinite = onlyFinite(mapper);
         this.indexesEnums = mapper.isEnabled(SerializationFeature.WRITE_ENUMS_USING_INDEX);
+        this.checksTimes =
+                !JsonTimes.areTheAuthorsIn(mapper) && !mapper.isEnabled(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
     }
 
     static ObjectMapper checkedIn(ObjectMapper mapper) {
@@ -65,6 +68,9 @@ final class JsonInputs extends BeanDeserializerModifier {
     @Override
     public JsonDeserializer<?> modifyDeserializer(
             DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> plain) {
+        if (checksTimes && JsonTimes.wouldGuess(bean.getBeanClass(), plain)) {
+            return new JsonTimes.Exact(plain);
+        }
         return NUMBERS.contains(bean.getBeanClass())
                 ? new Numbers(plain, onlyFinite)
                 : JsonObjects.checking(plain, bean, config);

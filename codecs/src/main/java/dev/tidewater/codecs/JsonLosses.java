@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -44,7 +45,10 @@ final class JsonLosses {
 
     private final Map<Field, Boolean> ordered = new ConcurrentHashMap<>();
 
-    JsonLosses(ObjectMapper mapper) {
+    private final boolean isOfKeys;
+
+    JsonLosses(ObjectMapper mapper, boolean isOfKeys) {
+        this.isOfKeys = isOfKeys;
         this.mapper = mapper;
     }
 
@@ -76,6 +80,10 @@ final class JsonLosses {
                     || written instanceof Character
                     || written instanceof Enum<?>) {
                 return written.equals(read) || written.getClass() != read.getClass() ? null : " would be another value";
+            } else if (isOfKeys && written instanceof ZonedDateTime one && read instanceof ZonedDateTime other) {
+                return one.getZone().normalized().equals(other.getZone().normalized()) || !JsonZones.areLeftToUs(mapper)
+                        ? null
+                        : " would lose its zone, which a key does not keep, so use an OffsetDateTime and a ZoneId";
             } else if (open.put(written, read) != null) {
                 return null;
             }

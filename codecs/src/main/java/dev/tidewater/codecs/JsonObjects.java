@@ -1,82 +1,84 @@
 package dev.tidewater.codecs;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
-import com.fasterxml.jackson.databind.deser.CreatorProperty;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import dev.tidewater.codecs.JsonNames.Name;
 import java.io.IOException;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the names in an input's object against its class. Jackson itself misses a primitive that is absent unless a constructor
- * takes it, a field that comes again under its alias, and a field that it cannot see.
+ * Holds the names in an input's object against its class. Jackson itself misses {@linkplain JsonPrimitives an absent primitive},
+ * {@linkplain MisplacedFields a field that is there in another form}, one that comes again under its alias, and one that it cannot see.
  */
 final class JsonObjects extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
 
-    private static final ClassValue<Long> FIELD_COUNTS = new ClassValue<>() {
-        @Override
-        protected Long computeValue(Class<?> type) {
-            long own = Arrays.stream(type.getDeclaredFields())
-                    .filter(field -> !Modifier.isStatic(field.getModifiers()))
-                    .count();
-            return own + (type.getSuperclass() == null ? 0 : get(type.getSuperclass()));
-        }
-    };
+    /**
+     * @param hidden the fields that Jackson cannot see
+     * @param ignored the names that the author has told it to skip
+     * @param takesAnyName whether the class is given the fields that it does not declare
+     */
+    private record Declared(Set<String> hidden, Set<String> ignored, boolean takesAnyName, JsonPrimitives primitives) {}
 
-    private final transient Set<String> hidden;
+    /** @param spellings the letters of its name and its aliases */
+    private record Property(SettableBeanProperty settable, List<String> spellings, boolean needsCheck) {}
 
-    private JsonObjects(JsonDeserializer<?> plain, Set<String> hidden) {
+    private final transient Declared declared;
+
+    /** Jackson completes a deserializer after it is made, so these are listed at the first record. */
+    private transient volatile @Nullable List<Property> properties;
+
+    private JsonObjects(JsonDeserializer<?> plain, Declared declared) {
         super(plain);
-        this.hidden = hidden;
+        this.declared = declared;
     }
 
-    /** A plain record is left as it is. */
     static JsonDeserializer<?> checking(JsonDeserializer<?> plain, BeanDescription bean, DeserializationConfig config) {
         if (!(plain instanceof BeanDeserializerBase properties)
                 || properties.getValueInstantiator().canCreateUsingDelegate()
                 || bean.isNonStaticInnerClass()) {
             return plain;
         }
+        boolean takesAnyName = bean.findAnySetterAccessor() != null;
         Set<String> hidden = JsonMembers.keptFields(bean, config).stream()
-                .filter(field -> !isClassesOwn(field, bean))
+                .filter(field -> !takesAnyName && !isClassesOwn(field, bean))
                 .map(AnnotatedField::getName)
-                .filter(name -> bean.findAnySetterAccessor() == null)
                 .filter(name -> bean.findProperties().stream()
                         .noneMatch(property -> property.getInternalName().equals(name)))
                 .collect(Collectors.toSet());
-        boolean needsChecks = !hidden.isEmpty();
-        for (Iterator<SettableBeanProperty> all = properties.properties(); all.hasNext(); ) {
-            SettableBeanProperty property = all.next();
-            needsChecks |= mustBeGiven(property, properties, config)
-                    || !property.findAliases(config).isEmpty();
+        Set<String> ignored = new HashSet<>(bean.getIgnoredPropertyNames());
+        JsonIgnoreProperties.Value ignorals =
+                config.getDefaultPropertyIgnorals(bean.getBeanClass(), bean.getClassInfo());
+        if (ignorals != null) {
+            ignored.addAll(ignorals.getIgnored());
         }
-        return needsChecks ? new JsonObjects(plain, hidden) : plain;
+        return new JsonObjects(plain, new Declared(hidden, ignored, takesAnyName, new JsonPrimitives(bean)));
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> plain) {
-        return plain instanceof BeanDeserializerBase ? new JsonObjects(plain, hidden) : plain;
+        return plain instanceof BeanDeserializerBase ? new JsonObjects(plain, declared) : plain;
     }
 
     @Override
@@ -85,33 +87,94 @@ final class JsonObjects extends DelegatingDeserializer {
         if (first != JsonToken.START_OBJECT && first != JsonToken.FIELD_NAME && first != JsonToken.END_OBJECT) {
             return super.deserialize(parser, context);
         }
-        Names names = parser instanceof Names outer ? outer : new Names(parser);
-        List<String> given = names.ofThisObject();
-        Object value = super.deserialize(names, context);
-        check(given, context);
+        JsonNames names = parser instanceof JsonNames outer ? outer : new JsonNames(parser);
+        JsonNames.OfObject object = names.ofThisObject();
+        Object value;
+        try {
+            value = super.deserialize(names, context);
+        } catch (JsonMappingException e) {
+            // A constructor that misses a value cannot say where it has gone.
+            if (object.isWhole()) {
+                checkNames(object, context);
+            }
+            throw e;
+        }
+        Set<String> given = checkNames(object, context);
+        for (Property property : properties(context)) {
+            String name = property.settable().getName();
+            if (property.needsCheck()
+                    && !given.contains(name)
+                    && !declared.primitives().isWorkedOut(property.settable(), bean(), given, value)) {
+                context.reportInputMismatch(this, "the primitive field '%s' is missing", name);
+            }
+        }
         return value;
     }
 
-    private void check(List<String> given, DeserializationContext context) throws IOException {
-        BeanDeserializerBase bean = (BeanDeserializerBase) getDelegatee();
-        Set<String> filled = new HashSet<>();
-        for (String name : new HashSet<>(given)) {
-            SettableBeanProperty property = bean.findProperty(name);
-            if (property == null && hidden.contains(name)) {
+    /** Returns the properties that the object has. */
+    private Set<String> checkNames(JsonNames.OfObject object, DeserializationContext context) throws IOException {
+        Map<String, String> givenAs = new HashMap<>();
+        List<Name> unknown = new ArrayList<>();
+        for (Name name : object.names()) {
+            SettableBeanProperty property = bean().findProperty(name.text());
+            if (property != null) {
+                String earlier = givenAs.put(property.getName(), name.text());
+                if (earlier != null && !earlier.equals(name.text())) {
+                    context.reportInputMismatch(
+                            this, "the field '%s' is repeated under another name", property.getName());
+                }
+            } else if (declared.hidden().contains(name.text())) {
                 context.reportBadDefinition(
-                        bean.getValueType(),
-                        "the input has '" + name + "', but Jackson cannot see that field of "
+                        bean().getValueType(),
+                        "the input has '" + name.text() + "', but Jackson cannot see that field of "
                                 + handledType().getName() + "; make it public, give it a setter, or make it transient");
-            } else if (property != null && !filled.add(property.getName())) {
-                context.reportInputMismatch(this, "the field '%s' is repeated under another name", property.getName());
+            } else if (!declared.takesAnyName() && !declared.ignored().contains(name.text())) {
+                unknown.add(name);
             }
         }
-        for (Iterator<SettableBeanProperty> all = bean.properties(); all.hasNext(); ) {
-            SettableBeanProperty property = all.next();
-            if (mustBeGiven(property, bean, context.getConfig()) && !filled.contains(property.getName())) {
-                context.reportInputMismatch(this, "the primitive field '%s' is missing", property.getName());
+        Set<String> given = givenAs.keySet();
+        if (!unknown.isEmpty() && given.size() < properties(context).size()) {
+            Optional<String> misplaced =
+                    MisplacedFields.find(object, unknown, absentBesides(given, context), !given.isEmpty());
+            if (misplaced.isPresent()) {
+                context.reportInputMismatch(this, "%s", misplaced.get());
             }
         }
+        return given;
+    }
+
+    private Map<String, String> absentBesides(Set<String> given, DeserializationContext context) {
+        Map<String, String> absent = new HashMap<>();
+        for (Property property : properties(context)) {
+            String name = property.settable().getName();
+            if (!given.contains(name)) {
+                property.spellings().forEach(letters -> absent.put(letters, name));
+            }
+        }
+        return absent;
+    }
+
+    private List<Property> properties(DeserializationContext context) {
+        List<Property> known = properties;
+        if (known != null) {
+            return known;
+        }
+        DeserializationConfig config = context.getConfig();
+        List<Property> all = new ArrayList<>();
+        bean().properties().forEachRemaining(settable -> {
+            List<String> spellings = Stream.concat(
+                            Stream.of(settable.getFullName()), settable.findAliases(config).stream())
+                    .map(PropertyName::getSimpleName)
+                    .map(MisplacedFields::letters)
+                    .toList();
+            all.add(new Property(settable, spellings, JsonPrimitives.needsCheck(settable, config)));
+        });
+        properties = all;
+        return all;
+    }
+
+    private BeanDeserializerBase bean() {
+        return (BeanDeserializerBase) getDelegatee();
     }
 
     /** As a cached hash is. A sender must not be able to block a range by using its name. */
@@ -119,101 +182,5 @@ final class JsonObjects extends DelegatingDeserializer {
         return Modifier.isPrivate(field.getModifiers())
                 && !bean.findProperties().isEmpty()
                 && bean.findMethod(field.getName(), new Class<?>[0]) == null;
-    }
-
-    /** Jackson counts any field behind a getter as a property, although the class may work it out from others. */
-    private static boolean mayBeDerived(SettableBeanProperty property, BeanDeserializerBase bean) {
-        if (property.getMember() instanceof AnnotatedMethod) {
-            return hasSecondSetter(bean);
-        }
-        if (!(property.getMember() instanceof AnnotatedField field) || field.hasAnnotation(JsonProperty.class)) {
-            return false;
-        }
-        if (UnassignedFields.include(field.getAnnotated())) {
-            return false;
-        }
-        boolean hasCreator = bean.getValueInstantiator().canCreateFromObjectWith();
-        boolean hasSetter = false;
-        for (Iterator<SettableBeanProperty> all = bean.properties(); all.hasNext(); ) {
-            hasSetter |= all.next().getMember() instanceof AnnotatedMethod;
-        }
-        return field.isPublic() ? hasCreator && Modifier.isFinal(field.getModifiers()) : hasCreator || hasSetter;
-    }
-
-    /** Whether it has more setters than fields, so that two must be ways to give one value. */
-    private static boolean hasSecondSetter(BeanDeserializerBase bean) {
-        return bean.getPropertyCount()
-                > FIELD_COUNTS.get(bean.getValueInstantiator().getValueClass());
-    }
-
-    private static boolean mustBeGiven(
-            SettableBeanProperty property, BeanDeserializerBase bean, DeserializationConfig config) {
-        Nulls nulls = property.getMetadata().getValueNulls();
-        return property.getType().isPrimitive()
-                && !(property instanceof CreatorProperty)
-                && config.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-                && nulls != Nulls.SKIP
-                && nulls != Nulls.AS_EMPTY
-                && !mayBeDerived(property, bean);
-    }
-
-    /** Notes the names that pass, for those of the open objects that have asked. It begins inside an object. */
-    private static final class Names extends JsonParserDelegate {
-        private final List<@Nullable List<String>> open = new ArrayList<>();
-
-        Names(JsonParser parser) {
-            super(parser);
-            if (!parser.hasToken(JsonToken.END_OBJECT)) {
-                open.add(null);
-            }
-        }
-
-        /** The list is whole once the object has been read. */
-        List<String> ofThisObject() throws IOException {
-            List<String> names = new ArrayList<>();
-            if (hasToken(JsonToken.FIELD_NAME)) {
-                names.add(currentName());
-            }
-            if (!hasToken(JsonToken.END_OBJECT)) {
-                open.set(open.size() - 1, names);
-            }
-            return names;
-        }
-
-        @Override
-        public @Nullable JsonToken nextToken() throws IOException {
-            JsonToken token = super.nextToken();
-            if (token == JsonToken.START_OBJECT) {
-                open.add(null);
-            } else if (token == JsonToken.END_OBJECT) {
-                leave();
-            } else if (token == JsonToken.FIELD_NAME && !open.isEmpty()) {
-                List<String> names = open.get(open.size() - 1);
-                if (names != null) {
-                    names.add(currentName());
-                }
-            }
-            return token;
-        }
-
-        @Override
-        public @Nullable JsonToken nextValue() throws IOException {
-            JsonToken token = nextToken();
-            return token == JsonToken.FIELD_NAME ? nextToken() : token;
-        }
-
-        @Override
-        public JsonParser skipChildren() throws IOException {
-            if (hasToken(JsonToken.START_OBJECT)) {
-                leave();
-            }
-            return super.skipChildren();
-        }
-
-        private void leave() {
-            if (!open.isEmpty()) {
-                open.remove(open.size() - 1);
-            }
-        }
     }
 }

@@ -84,7 +84,8 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
             }
             return value;
         } catch (InvalidProtocolBufferException e) {
-            throw new BadRecordException("not the expected Protobuf message: " + e.getMessage());
+            throw new BadRecordException("not the expected Protobuf message: " + e.getMessage()
+                    + RegistryFraming.hintFor(bytes, offset, length));
         }
     }
 

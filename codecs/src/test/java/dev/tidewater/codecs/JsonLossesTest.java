@@ -13,7 +13,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -115,10 +114,6 @@ class JsonLossesTest {
         assertRefused(Holder.class, new Holder(null, null, Map.of("a", lossy), null, null, null), ".map[].wh");
         assertRefused(Holder.class, new Holder(null, null, null, new Partly[] {lossy}, null, null), ".array[].wh");
         assertRefused(Holder.class, new Holder(null, null, null, null, new Bonus(), null), ".base is a");
-        assertRefused(
-                Holder.class,
-                new Holder(null, null, null, null, null, new BigDecimal("0.12345678901234567890")),
-                ".any would be another number");
         assertRefused(Days.class, new Days(BitSet.valueOf(new long[] {5})), "cannot write");
     }
 
@@ -198,7 +193,8 @@ class JsonLossesTest {
         usedUp.freeUnits = null;
 
         assertRefused(Peaks.class, new Peaks(new TreeSet<>(Comparator.reverseOrder())), "its comparator");
-        assertRefused(Recent.class, new Recent(backwards), "order of its keys");
+        assertThatThrownBy(() -> JsonCodec.of(Recent.class).forKeys().encode(new Recent(backwards)))
+                .hasMessageContaining("order of its keys");
         assertRefused(Map.class, Map.of(7L, 1), "as another type");
         assertRefused(Set.class, Set.of(7L), "of another class");
         assertRefused(Account.class, usedUp, ".freeUnits is null");

@@ -43,6 +43,9 @@ final class ExactJson {
     private final Codec<Object> codec;
     private final Optional<Type> type;
 
+    /** Whether it may store a number in less room than its Java type has. The API's codecs do not, and JSON is compared as it is. */
+    private final boolean mayNarrow;
+
     /** Once a value has failed to come back, the rest are not tried, since failing is slow. */
     private boolean isLossy;
 
@@ -53,6 +56,8 @@ final class ExactJson {
     ExactJson(Codec<?> codec) {
         this.codec = (Codec<Object>) codec;
         this.type = typeOf(codec);
+        this.mayNarrow = !codec.getClass().getPackageName().equals(Codec.class.getPackageName())
+                && !codec.format().equals("json");
     }
 
     /** Only one thread may write. */
@@ -83,9 +88,9 @@ final class ExactJson {
                 // An export of an earlier build names no cases.
                 return json.equals(unedited) || json.equals(JsonTree.without(JsonValues.CASE, unedited))
                         ? exported
-                        : encode(json, type.or(() -> Optional.of(found)), true);
+                        : rebuild(json, type.or(() -> Optional.of(found)));
             }
-            return encode(json, type, true);
+            return rebuild(json, type);
         } catch (IOException | RuntimeException e) {
             String why = e instanceof IllegalArgumentException || e instanceof BadRecordException
                     ? e.getMessage()
@@ -114,6 +119,15 @@ final class ExactJson {
         }
     }
 
+    private byte[] rebuild(Object json, Optional<Type> as) throws IOException {
+        byte[] bytes = encode(json, as, true);
+        if (mayNarrow) {
+            byte[] shown = show(bytes);
+            ExactNumbers.requireSame(json, JsonTree.parse(shown, 0, shown.length));
+        }
+        return bytes;
+    }
+
     private byte[] encode(@Nullable Object json, Optional<Type> as, boolean mayBeJson) throws IOException {
         Optional<byte[]> raw = JsonBinder.bytesOf(json);
         if (raw.isPresent() && !as.equals(Optional.of(byte[].class))) {
@@ -122,7 +136,9 @@ final class ExactJson {
         }
         if (codec.format().equals("json")) {
             byte[] bytes = codec.encode(decode(JsonTree.toBytes(json)));
-            JsonTree.requireSameFields(json, JsonTree.parse(bytes, 0, bytes.length));
+            Object stored = JsonTree.parse(bytes, 0, bytes.length);
+            JsonTree.requireSameFields(json, stored);
+            ExactNumbers.requireSame(json, stored);
             return bytes;
         }
         try {

@@ -40,8 +40,8 @@ final class JsonBinder {
             Integer.class, Integer::valueOf,
             Short.class, Short::valueOf,
             Byte.class, Byte::valueOf,
-            Double.class, Double::valueOf,
-            Float.class, Float::valueOf,
+            Double.class, text -> ExactNumbers.requireExact(text, Double.valueOf(text)),
+            Float.class, text -> ExactNumbers.requireExact(text, Float.valueOf(text)),
             BigInteger.class, BigInteger::new,
             BigDecimal.class, BigDecimal::new);
 
@@ -125,7 +125,7 @@ final class JsonBinder {
             } catch (NumberFormatException e) {
                 throw mismatch("'" + text + "'", type);
             }
-        } else if (type == String.class) {
+        } else if (type == String.class || type == CharSequence.class) {
             return text;
         } else if (type == Character.class && text.length() == 1) {
             return text.charAt(0);
@@ -134,6 +134,11 @@ final class JsonBinder {
                     .filter(constant -> ((Enum<?>) constant).name().equals(text))
                     .findFirst()
                     .orElseThrow(() -> mismatch("'" + text + "'", type));
+        }
+        if (isProtobuf(type)) {
+            return Class.forName("com.google.protobuf.TextFormat", true, type.getClassLoader())
+                    .getMethod("parse", CharSequence.class, Class.class)
+                    .invoke(null, text, type);
         }
         // As the classes of java.time and UUID have.
         for (Method method : type.getMethods()) {
@@ -145,6 +150,12 @@ final class JsonBinder {
             }
         }
         throw mismatch("'" + text + "'", type);
+    }
+
+    /** Such a message is shown in Protobuf's text format. Its library is the job's, and so is known here only by name. */
+    private static boolean isProtobuf(@Nullable Class<?> type) {
+        return type != null
+                && (type.getName().equals("com.google.protobuf.AbstractMessage") || isProtobuf(type.getSuperclass()));
     }
 
     private static Object fromList(List<?> items, Type type, Class<?> raw) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** JSON as maps, lists, strings, booleans, nulls and {@link Digits}, which compare as the text does but for spacing and the order of fields. */
@@ -79,16 +79,17 @@ final class JsonTree {
     /** A path that one tree has more often than the other. All the elements of an array have one path. */
     private static Optional<String> findExcess(@Nullable Object tree, @Nullable Object other, boolean withNulls) {
         Map<String, Integer> counts = new LinkedHashMap<>();
-        forEachPath(tree, "", withNulls, path -> counts.merge(path, 1, Integer::sum));
-        forEachPath(other, "", withNulls, path -> counts.merge(path, -1, Integer::sum));
+        forEachPath(tree, "", withNulls, (path, _) -> counts.merge(path, 1, Integer::sum));
+        forEachPath(other, "", withNulls, (path, _) -> counts.merge(path, -1, Integer::sum));
         return counts.keySet().stream()
                 .filter(path -> counts.getOrDefault(path, 0) > 0)
                 .findFirst();
     }
 
-    private static void forEachPath(@Nullable Object tree, String path, boolean withNulls, Consumer<String> action) {
+    static void forEachPath(
+            @Nullable Object tree, String path, boolean withNulls, BiConsumer<String, @Nullable Object> action) {
         if (tree != null || withNulls) {
-            action.accept(path);
+            action.accept(path, tree);
         }
         if (tree instanceof Map<?, ?> fields) {
             fields.forEach((name, value) -> forEachPath(value, path + "." + name, withNulls, action));

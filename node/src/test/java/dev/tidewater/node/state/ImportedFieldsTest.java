@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Timestamp;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
@@ -16,6 +17,7 @@ import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.codecs.JsonCodec;
+import dev.tidewater.codecs.ProtobufCodec;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Compatibility;
@@ -102,6 +104,70 @@ class ImportedFieldsTest {
         Savepoint made = write(job, cell("{'lines':[{'price':1,'item':'b'},{'item':'a','price':null}]}"));
 
         assertThat(export(made, job)).contains("{\"item\":\"b\",\"price\":1.0}");
+    }
+
+    record Narrow(float small, double large) {}
+
+    @ParameterizedTest
+    @CsvSource({
+        "123456789, 1",
+        "1, 9007199254740993",
+        "0.123456789, 1",
+        "1, 1234567890.123456789012",
+        "1e-60, 1",
+        "1e60, 1"
+    })
+    void aNumberIsNeverRounded(String small, String large) {
+        for (Codec<Narrow> codec : List.of(Codecs.record(Narrow.class), JsonCodec.of(Narrow.class))) {
+            assertThatThrownBy(() -> write(keeping(codec), cell("{'small':%s,'large':%s}".formatted(small, large))))
+                    .isInstanceOf(ProblemException.class)
+                    .hasMessageMatching(".*:1: .*(would be stored as|too large).*");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, 0.1", "0.10000000149011612, 0.10000000000000001", "1e-1, 0.1000"})
+    void itMayBeWrittenWithMoreOfItsDigits(String small, String large) throws IOException {
+        for (Codec<Narrow> codec : List.of(Codecs.record(Narrow.class), JsonCodec.of(Narrow.class))) {
+            Savepoint made = write(keeping(codec), cell("{'small':%s,'large':%s}".formatted(small, large)));
+
+            assertThat(export(made, keeping(codec))).contains("{\"small\":0.1,\"large\":0.1}");
+        }
+    }
+
+    static final class OneByte implements Codec<Long> {
+        @Override
+        public byte[] encode(Long value) {
+            return new byte[] {value.byteValue()};
+        }
+
+        @Override
+        public Long decode(byte[] bytes, int offset, int length) {
+            return (long) bytes[offset];
+        }
+    }
+
+    @Test
+    void norIsItCutByTheCodec() {
+        assertThatThrownBy(() -> write(keeping(new OneByte()), cell("300")))
+                .hasMessageContaining("300 would be stored as 44");
+        assertThatThrownBy(() -> write(keeping(Codecs.FLOAT), cell("123456790")))
+                .hasMessageContaining("would be stored as 123456792");
+    }
+
+    @Test
+    void aProtobufValueCanBeEdited() throws IOException {
+        Job job = keeping(ProtobufCodec.of(Timestamp.parser()));
+        String bytes = Base64.getEncoder()
+                .encodeToString(
+                        Timestamp.newBuilder().setSeconds(5).setNanos(7).build().toByteArray());
+        String exported = export(write(job, cell("{'base64':'" + bytes + "'}")), job);
+
+        assertThat(export(write(job, exported.replace("seconds: 5", "seconds: 6")), job))
+                .contains("seconds: 6\\nnanos: 7");
+        assertThatThrownBy(() -> write(job, exported.replace("seconds: 5", "second: 6")))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("Timestamp.second");
     }
 
     @Test

@@ -131,8 +131,11 @@ public final class Compatibility {
         return ofWiring(reader, writer).or(() -> ofKeyFormats(reader, writer));
     }
 
-    /** A codec that has only begun to sort can be told not to, which keeps the state. */
+    /** A codec that has only begun to sort, or to keep offsets, can be told not to, which keeps the state. */
     private static String keyAdvice(String format, String stored, String otherwise) {
+        if (format.startsWith(stored) && format.endsWith("/offsets")) {
+            return "; their times were read in UTC, so add enable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE) to each JsonCodec.mapper() of the job";
+        }
         if (format.equals(stored + "/sorted-sets")) {
             return "; add withUnsortedSets() to their codec";
         }

@@ -85,6 +85,15 @@ public record JobSchema(
             this(name, kind, keyFormat, values, keyFields, "");
         }
 
+        /** What a range notes. A long note is known by its hash, which must be the same in every release. */
+        StateSchema withoutDetails() {
+            List<Part> parts = values.parts().stream()
+                    .map(part -> new Part(part.written(), part.older(), part.fields(), Optional.empty()))
+                    .toList();
+            return new StateSchema(
+                    name, kind, keyFormat, new Formats(values.written(), values.older(), parts), keyFields, clock);
+        }
+
         StateSchema expiringIn(Timer.Domain domain) {
             String words = domain == Timer.Domain.EVENT_TIME ? "event time" : "processing time";
             return new StateSchema(name, kind, keyFormat, values, keyFields, words);
@@ -116,7 +125,11 @@ public record JobSchema(
 
         public static Formats of(Codec<?> codec) {
             List<Part> parts = innermost(codec)
-                    .map(part -> new Part(part.format(), olderFormatsOf(part), part.describeFields()))
+                    .map(part -> new Part(
+                            part.format(),
+                            olderFormatsOf(part),
+                            part.describeFields(),
+                            Optional.of(part.describeValues()).filter(values -> !values.isEmpty())))
                     .toList();
             boolean sayMore = parts.size() > 1 || !parts.getFirst().fields().isEmpty();
             return new Formats(codec.format(), olderFormatsOf(codec), sayMore ? parts : List.of());
@@ -167,6 +180,16 @@ public record JobSchema(
             return descriptionsBeside(stored)
                     .flatMap(both -> RecordFormat.lostFields(both.now(), both.then()).stream())
                     .distinct();
+        }
+
+        /** Why it could not read some stored values, by what only {@link Codec#describeValues} shows. */
+        Optional<String> narrowingSince(Formats stored) {
+            return partsBeside(stored)
+                    .map(both -> new Both<>(
+                            both.now().values().orElse(""), both.then().values().orElse("")))
+                    .filter(both -> RecordFormat.areVersions(both.now(), both.then()))
+                    .flatMap(both -> RecordFormat.obstacle(both.now(), both.then()).stream())
+                    .findFirst();
         }
 
         boolean hasField(String path) {
@@ -224,11 +247,16 @@ public record JobSchema(
         }
     }
 
-    /** A codec that is not wrapped around another. */
+    /**
+     * A codec that is not wrapped around another.
+     *
+     * @param values see {@link Codec#describeValues}
+     */
     public record Part(
             @Field(1) String written,
             @Field(2) List<String> older,
-            @Field(3) String fields) {
+            @Field(3) String fields,
+            @Field(240) Optional<String> values) {
         Formats formats() {
             return new Formats(written, older);
         }

@@ -40,6 +40,11 @@ final class LostFields {
                             "its stage %s does not describe the fields of %s, as earlier code did, so it might erase some; build it with this version's tidewater-codecs"
                                     .formatted(holder.stage(), holder.name()));
                 }
+                Optional<String> narrowing = holder.declared().narrowingSince(holder.stored());
+                if (narrowing.isPresent()) {
+                    return Optional.of("its stage %s cannot read %s: %s"
+                            .formatted(holder.stage(), holder.name(), narrowing.get()));
+                }
                 if (isUncompared(holder, reader, writers)) {
                     return Optional.of(
                             "its stage %s describes the fields of %s, but earlier code did not, so a renamed or retyped field would go unnoticed. Run the earlier jar as it is; or build the same types with this version's tidewater-codecs, give --same-fields %s, and change them only afterwards"

@@ -190,7 +190,13 @@ public final class UndeclaredStates {
     private Used describe(StateSpec spec) {
         JobSchema schema = new JobSchema(
                         List.of(new StageSchema(
-                                stage, "", "", Optional.empty(), List.of(JobSchema.describe(spec)), "", "")),
+                                stage,
+                                "",
+                                "",
+                                Optional.empty(),
+                                List.of(JobSchema.describe(spec).withoutDetails()),
+                                "",
+                                "")),
                         code.schema().abandoned().stream()
                                 .filter(name -> name.startsWith(spec.name() + ".")
                                         || name.startsWith(stage + ":" + spec.name() + "."))
