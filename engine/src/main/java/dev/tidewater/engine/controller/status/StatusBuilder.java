@@ -17,6 +17,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Counters;
+import dev.tidewater.engine.protocol.FeatureStatus;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
@@ -53,21 +54,25 @@ public final class StatusBuilder {
     private final ClosingTerms closingTerms;
     private final StuckWorkers stuck;
     private final Planning planning;
+    private final Supplier<FeatureStatus> features;
     private final RangeProgress ranges;
     private final PlanProgress progress;
     private final Trends trends;
     private final SettingsWatch topicSettings;
     private final OutputSizes outputSizes;
-    private final List<Supplier<List<String>>> causes = new ArrayList<>();
+    private final Supplier<List<String>> causes;
     private long plannedNanos;
 
+    /** @param causes gives the problems that explain others, and so come first */
     public StatusBuilder(
             LeaderContext context,
             HeartbeatTracker roster,
             Admissions admissions,
             ClosingTerms closingTerms,
             StuckWorkers stuck,
-            Planning planning) {
+            Planning planning,
+            Supplier<List<String>> causes,
+            Supplier<FeatureStatus> features) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -75,6 +80,8 @@ public final class StatusBuilder {
         this.closingTerms = closingTerms;
         this.stuck = stuck;
         this.planning = planning;
+        this.features = features;
+        this.causes = causes;
         this.plannedNanos = context.nanos();
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.outputSizes = new OutputSizes(context);
@@ -83,13 +90,7 @@ public final class StatusBuilder {
         this.trends = new Trends(context, roster, ranges);
     }
 
-    /** Adds problems that explain others, and so come first. */
-    public void alsoReport(Supplier<List<String>> source) {
-        causes.add(source);
-    }
-
     public void start() {
-
         progress.start();
         trends.start();
         outputSizes.start();
@@ -125,8 +126,7 @@ public final class StatusBuilder {
         if (partitioner == Partitioner.NONE) {
             return new Response.Declined("the stage is not keyed, so it answers no reads");
         }
-        int partition =
-                state.layout().firstPartitionOf(stage) + Keys.partition(partitioner, key, 0, key.length, partitions);
+        int partition = state.layout().partitionOf(stage, Keys.partition(partitioner, key, 0, key.length, partitions));
         List<Grant.Source> owners = state.overlapping(Range.whole(partition))
                 .filter(tenure -> tenure.isCurrent() && roster.isAlive(tenure.owner()))
                 .map(tenure -> new Grant.Source(
@@ -186,7 +186,8 @@ public final class StatusBuilder {
                 problems(workers, unowned),
                 List.copyOf(state.history()),
                 unowned,
-                state.remedies().skipped());
+                state.remedies().skipped(),
+                Optional.of(features.get()));
     }
 
     private JobStatus.Stage stageOf(int number) {
@@ -196,8 +197,7 @@ public final class StatusBuilder {
         return new JobStatus.Stage(
                 input.stage(),
                 input.topic(),
-                state.layout().firstPartitionOf(number),
-                input.partitions(),
+                state.layout().ids().ofStage(number),
                 job.hasEventTime(stage),
                 job.sendersTo(stage).stream().map(Stage::name).toList());
     }
@@ -232,8 +232,7 @@ public final class StatusBuilder {
 
     /** Causes come first, and then what follows from them. */
     private List<String> problems(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
-        List<String> problems = new ArrayList<>();
-        causes.forEach(source -> problems.addAll(source.get()));
+        List<String> problems = new ArrayList<>(causes.get());
         context.decisions().problem().ifPresent(why -> problems.add("the controller " + why));
         List<String> obstacles = obstaclesToNewWorkers(workers, unowned);
         problems.addAll(obstacles);
