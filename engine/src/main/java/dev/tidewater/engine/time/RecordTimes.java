@@ -46,7 +46,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
         try {
             int keyLength = records.keyLengths()[index];
             if (keyLength >= 0) {
-                var _ = stage.keyCodec().decode(records.data(), records.keyStarts()[index], keyLength);
+                var _ = stage.keyCodec().decodeInput(records.data(), records.keyStarts()[index], keyLength);
             }
             if (length < 0) {
                 return recordMillis;
@@ -72,7 +72,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
         try {
             K key = keyLength < 0
                     ? null
-                    : stage.keyCodec().decode(records.data(), records.keyStarts()[index], keyLength);
+                    : stage.keyCodec().decodeInput(records.data(), records.keyStarts()[index], keyLength);
             V value = length < 0
                     ? null
                     : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
