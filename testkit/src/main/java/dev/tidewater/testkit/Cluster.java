@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
@@ -149,7 +150,7 @@ final class Cluster {
         for (int round = 0; round < MOST_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
             status = runUntilAnswered();
         }
-        List<String> problems = status.problems();
+        List<String> problems = status.problems().stream().map(Problem::text).toList();
         if (!problems.isEmpty()) {
             throw new AssertionError("the job is stuck: " + String.join("; ", problems));
         }

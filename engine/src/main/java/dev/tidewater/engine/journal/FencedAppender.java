@@ -6,6 +6,8 @@ import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.wire.WireFormat;
 import java.time.Duration;
 import java.util.Optional;
@@ -91,10 +93,13 @@ public final class FencedAppender<T> {
         return busy ? ports.loop().nanos() - busySinceNanos : 0;
     }
 
-    public Optional<String> problem() {
+    public Optional<Problem> problem() {
         return waived
                 ? Optional.empty()
-                : backoff.problem().or(() -> readBackProblem).map(why -> "cannot append to " + partition + ": " + why);
+                : backoff.problem()
+                        .or(() -> readBackProblem)
+                        .map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(
+                                partition, "cannot append to " + partition + ": " + why));
     }
 
     /** Whether its problem is that the topic, or records of it, are gone. */

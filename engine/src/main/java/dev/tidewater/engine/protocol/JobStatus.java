@@ -3,6 +3,8 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.ProblemCode;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -28,7 +30,7 @@ public record JobStatus(
         @Field(6) boolean running,
         @Field(7) Plan plan,
         @Field(8) List<Worker> workers,
-        @Field(9) List<String> problems,
+        @Field(200) List<Problem> problems,
         @Field(10) List<PastPlan> history,
         @Field(11) List<RangeStatus> unowned,
         @Field(12) List<CallSite> skipped) {
@@ -37,6 +39,10 @@ public record JobStatus(
     public List<RangeStatus> ranges() {
         return Stream.concat(workers.stream().flatMap(worker -> worker.ranges().stream()), unowned.stream())
                 .toList();
+    }
+
+    public boolean has(ProblemCode code) {
+        return problems.stream().anyMatch(problem -> problem.is(code));
     }
 
     public JobStatus mapRanges(UnaryOperator<RangeStatus> change) {
@@ -142,9 +148,4 @@ public record JobStatus(
             @Field(4) Readiness stance,
             @Field(5) List<RangeStatus> ranges,
             @Field(6) Counters counters) {}
-
-    /** Begins the problem by which {@code upgrade} knows that it may create the new code's topics. */
-    public static String awaitsOutput(String worker) {
-        return "worker " + worker + " has passed its checks, and waits for its output";
-    }
 }

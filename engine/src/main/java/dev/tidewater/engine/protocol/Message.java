@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** Everything that crosses the network. */
 public sealed interface Message {
-    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 8);
+    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 9);
 
     /**
      * The sender's job, on all that a controller would otherwise take from anybody. An older build names none, nor does a client

@@ -2,6 +2,8 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 
@@ -43,11 +45,12 @@ public record OutputDoubt(
     }
 
     /** The cause and the way out, to follow the name of whoever is blocked. */
-    public String describe() {
-        String command = "'tidewater resume-output --topic " + partition.topic() + "'";
+    public Problem problem() {
+        String remedy = "tidewater resume-output --topic " + partition.topic();
+        String command = "'" + remedy + "'";
         String unknown =
                 "whether " + records + (records == 1 ? " record was" : " records were") + " written is unknown";
-        return "cannot publish to " + partition + ": " + detail
+        String text = "cannot publish to " + partition + ": " + detail
                 + switch (kind) {
                     case EVIDENCE_GONE -> ", so " + unknown + ". Run " + command + " with --resend or --skip";
                     case TAIL_LOST, OUT_OF_SEQUENCE ->
@@ -55,5 +58,8 @@ public record OutputDoubt(
                     case RECORD_REFUSED ->
                         ". Change the topic's settings to accept the record, or else run " + command + " with --skip";
                 };
+        OutputProblem code =
+                kind == Kind.RECORD_REFUSED ? OutputProblem.OUTPUT_RECORD_REFUSED : OutputProblem.OUTPUT_IN_DOUBT;
+        return code.of(partition, text).withRemedy(remedy);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
 public final class Parts {
     private final List<Runnable> starts = new ArrayList<>();
     private final List<Runnable> ticks = new ArrayList<>();
-    private final List<Supplier<List<String>>> reporters = new ArrayList<>();
+    private final List<Supplier<List<Problem>>> reporters = new ArrayList<>();
 
     /** The action runs once, when all parts have been built and before the first tick. */
     public Parts onStart(Runnable action) {
@@ -30,7 +31,7 @@ public final class Parts {
     }
 
     /** The job is not healthy while this source has a problem. */
-    public Parts reporting(Supplier<List<String>> source) {
+    public Parts reporting(Supplier<List<Problem>> source) {
         reporters.add(source);
         return this;
     }
@@ -43,7 +44,7 @@ public final class Parts {
         ticks.forEach(Runnable::run);
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return reporters.stream().flatMap(source -> source.get().stream()).toList();
     }
 }

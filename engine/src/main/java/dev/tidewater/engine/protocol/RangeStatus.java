@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import java.util.Collection;
@@ -33,7 +34,7 @@ public record RangeStatus(
         @Field(7) List<Long> load,
         @Field(8) long bytes,
         @Field(9) long bytesLeft,
-        @Field(10) Optional<String> problem,
+        @Field(200) Optional<Problem> problem,
         @Field(11) Optional<CallSite> blockedOn,
         @Field(12) Optional<Wait> waitsFor,
         @Field(13) long stalledMillis,
@@ -75,7 +76,7 @@ public record RangeStatus(
             List<Long> load,
             long bytes,
             long bytesLeft,
-            Optional<String> problem) {
+            Optional<Problem> problem) {
         this(
                 range,
                 epoch,

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
@@ -38,7 +39,7 @@ public record Report(
         @Field(5) List<RangeStatus> ranges,
         @Field(6) long stalledMillis,
         @Field(7) Counters counters,
-        @Field(8) List<String> problems,
+        @Field(200) List<Problem> problems,
         @Field(9) Optional<Vitals> vitals,
         @Field(10) List<Long> skippedTimers,
         @Field(15) StoreCheck store,

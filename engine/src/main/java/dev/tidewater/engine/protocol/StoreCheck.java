@@ -1,5 +1,7 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.wire.Field;
 import java.util.Optional;
 
@@ -20,4 +22,9 @@ public record StoreCheck(
         @Field(value = 53, optional = true) boolean disputes) {
     public static final StoreCheck NONE =
             new StoreCheck(Optional.empty(), false, Optional.empty(), Optional.empty(), false);
+
+    /** @param node the one that made this check */
+    public Optional<Problem> problemOf(String node) {
+        return problem.map(why -> (wrong ? StoreProblem.STORE_WRONG : StoreProblem.STORE_UNAVAILABLE).of(node, why));
+    }
 }

@@ -2,6 +2,8 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.time.Duration;
@@ -156,13 +158,16 @@ public final class BoundedLateness implements WatermarkRule {
     }
 
     @Override
-    public Optional<String> problem() {
-        if (future.problem().isPresent() || doubtfulInARow < MANY_DOUBTFUL) {
-            return future.problem();
+    public Optional<Problem> problem(String topic) {
+        Optional<Problem> held = future.problem(topic);
+        if (held.isPresent() || doubtfulInARow < MANY_DOUBTFUL) {
+            return held;
         }
-        return Optional.of("event time waits, since the latest events are all more than a minute ahead of their Kafka"
-                + " records' timestamps. Mend the senders' clocks, or if such times are right, upgrade the job with"
-                + " allowingFutureTimes()");
+        return Optional.of(TimeProblem.EVENT_TIMES_AHEAD.of(
+                topic,
+                "event time waits, since the latest events are all more than a minute ahead of their Kafka"
+                        + " records' timestamps. Mend the senders' clocks, or if such times are right, upgrade the job with"
+                        + " allowingFutureTimes()"));
     }
 
     private boolean isLeap(long millis) {

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.time.Instant;
 import java.util.List;
@@ -87,15 +89,15 @@ public final class FutureRecords {
                 : Optional.empty();
     }
 
-    Optional<String> problem() {
+    Optional<Problem> problem(String topic) {
         if (heldOffset == NO_OFFSET) {
             return Optional.empty();
         }
-        return Optional.of(
-                ("the record at offset %d came from the future (%s), and would make the events behind it late."
-                                + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
-                                + " allowingFutureTimes()")
-                        .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset));
+        String text = ("the record at offset %d came from the future (%s), and would make the events behind it late."
+                        + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
+                        + " allowingFutureTimes()")
+                .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset);
+        return Optional.of(TimeProblem.FUTURE_RECORD.of(topic, text).withRemedy(remedy + " " + heldOffset));
     }
 
     private boolean isInherited(long offset, long millis) {

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.util.Optional;
@@ -36,7 +37,7 @@ public interface WatermarkRule {
     default void onSlowWrite(long nanos) {}
 
     /** Why the watermark does not follow the records. */
-    default Optional<String> problem() {
+    default Optional<Problem> problem(String topic) {
         return Optional.empty();
     }
 

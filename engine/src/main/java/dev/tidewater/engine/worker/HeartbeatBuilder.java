@@ -5,6 +5,7 @@ import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.commit.Committer;
@@ -31,7 +32,7 @@ final class HeartbeatBuilder {
     private final Supplier<Readiness> stance;
     private final Supplier<Optional<String>> diskFault;
     private final UnreachedInputs unreachedInputs;
-    private final Supplier<List<String>> problems;
+    private final Supplier<List<Problem>> problems;
     private final FallbackOffers fallbacks;
     private final TroubleLog troubleLog = new TroubleLog();
 
@@ -43,7 +44,7 @@ final class HeartbeatBuilder {
             StoreGuard guard,
             Scrubber scrubber,
             WorkerContext worker,
-            Supplier<List<String>> problems) {
+            Supplier<List<Problem>> problems) {
         this.workshop = workshop;
         this.facilities = workshop.facilities();
         this.ranges = ranges;

@@ -193,7 +193,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
         parts.onStart(link::start);
         parts.onStart(this::proveItCanCommit).reporting(committer::problems);
-        parts.reporting(() -> workshop.services().problem().stream().toList());
+        parts.reporting(
+                () -> workshop.services().problem(facilities.admission().info().id()).stream()
+                        .toList());
         parts.onTick(this::tickRanges);
         parts.onTick(inputs::watchEnds);
         parts.onTick(clock::tick);

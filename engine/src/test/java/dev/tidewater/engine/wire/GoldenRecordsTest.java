@@ -3,6 +3,7 @@ package dev.tidewater.engine.wire;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.engine.controller.log.ControlRecord;
 import dev.tidewater.engine.journal.JournalRecord;
@@ -29,11 +30,14 @@ import org.junit.jupiter.api.Test;
  * {@code ./tidewater record-formats} adds to both, and never changes what they say.
  */
 class GoldenRecordsTest {
+    /** Samples of messages bear this version, whichever nodes speak, since it is their fields that must keep their meaning. */
+    private static final WireFormat<Message> SAMPLED_MESSAGES = new WireFormat<>(Message.class, 8);
+
     private static final Map<Class<?>, WireFormat<?>> ROOTS = Map.of(
             Savepoint.class, Savepoint.FORMAT,
             JournalRecord.class, JournalRecord.FORMAT,
             ControlRecord.class, ControlRecord.FORMAT,
-            Message.class, Message.FORMAT);
+            Message.class, SAMPLED_MESSAGES);
 
     // Adds new fields and cases to the golden files. Off by default, since a test that rewrote them would pass any
     // change of format. Turn it on through ./tidewater record-formats, after adding one. No gain was measured. See
@@ -87,6 +91,20 @@ class GoldenRecordsTest {
         }
         assertThat(code.addedTo(List.of(Entry.parse(type + " 3 epoch long"))))
                 .contains(Entry.parse(type + " 3 epoch long retired"));
+    }
+
+    /** Each would skip the other's problems, and so call a blocked job healthy. */
+    @Test
+    void nodesWithAndWithoutProblemCodesRefuseEachOthersMessages() {
+        Message message = new Message.Evicted(1);
+
+        assertThat(Message.FORMAT.encode(message))
+                .as("the version, which a rolling upgrade must keep")
+                .startsWith(9);
+        assertThatThrownBy(() -> SAMPLED_MESSAGES.decode(Message.FORMAT.encode(message)))
+                .isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> Message.FORMAT.decode(SAMPLED_MESSAGES.encode(message)))
+                .isInstanceOf(MalformedException.class);
     }
 
     /** A sample is {@code type hex name=value...}. */

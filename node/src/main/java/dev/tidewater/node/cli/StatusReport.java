@@ -4,6 +4,7 @@ import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus.Phase;
 import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.StageProgress;
 import dev.tidewater.node.document.Status;
@@ -32,6 +33,13 @@ final class StatusReport {
         problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
         if (problems.size() > MOST_PROBLEMS) {
             text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MOST_PROBLEMS));
+        }
+        List<String> codes = status.codedProblems().orElse(List.of()).stream()
+                .map(Problem::code)
+                .distinct()
+                .toList();
+        if (!codes.isEmpty()) {
+            text.append("Problem codes, which docs/runbook.md explains: " + String.join(", ", codes) + "\n");
         }
         if (status.plan().number() > 0) {
             text.append(progress(status.plan())).append('\n');

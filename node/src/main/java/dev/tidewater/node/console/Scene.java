@@ -10,6 +10,8 @@ import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.problem.JobProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.node.document.Health;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.StageProgress;
@@ -65,6 +67,7 @@ public record Scene(
             long lag,
             long bytes,
             Optional<String> problem,
+            Optional<String> problemCode,
             Optional<Move> move) {}
 
     public record Move(String from, long bytes, long bytesLanded) {}
@@ -127,6 +130,11 @@ public record Scene(
     }
 
     private static Range rangeOf(RangeStatus status, Optional<Move> move) {
+        Optional<Problem> problem = status.problem()
+                .or(() -> status.waitsFor()
+                        .filter(_ -> status.isStalled())
+                        .map(wait ->
+                                JobProblem.RANGES_STALLED.of(status.range(), "stalled, waiting for " + wait.words())));
         return new Range(
                 status.range().toString(),
                 status.epoch().number(),
@@ -134,10 +142,8 @@ public record Scene(
                 status.eventsPerSecond(),
                 status.lag(),
                 Math.max(status.bytes(), move.map(Move::bytes).orElse(0L)),
-                status.problem()
-                        .or(() -> status.waitsFor()
-                                .filter(_ -> status.isStalled())
-                                .map(wait -> "stalled, waiting for " + wait.words())),
+                problem.map(Problem::text),
+                problem.map(Problem::code),
                 move);
     }
 

@@ -4,6 +4,9 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.JobProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,28 +20,39 @@ public record Health(boolean healthy, List<String> reasons) {
 
     /** The one verdict, which the status, the metrics and the console all show. */
     public static Health of(JobStatus status) {
-        List<String> reasons = new ArrayList<>(problemsOf(status));
+        List<String> reasons = reasonsOf(status).stream().map(Problem::text).toList();
+        return new Health(reasons.isEmpty(), reasons);
+    }
+
+    /** The job's own problems, and those that its figures show. */
+    public static List<Problem> reasonsOf(JobStatus status) {
+        List<Problem> reasons = new ArrayList<>(problemsOf(status));
         if (reasons.isEmpty() && status.wantedWorkers() == 0) {
-            reasons.add("the job has not been started; 'tidewater rescale N' starts it on N workers");
+            reasons.add(JobProblem.JOB_NOT_STARTED
+                    .of(status.job(), "the job has not been started; 'tidewater rescale N' starts it on N workers")
+                    .withRemedy("tidewater rescale N"));
         }
         List<JobStatus.Worker> behind = status.workers().stream()
                 .filter(worker -> secondsOfLag(worker) > MOST_SECONDS_OF_LAG)
                 .sorted((one, other) -> Long.compare(secondsOfLag(other), secondsOfLag(one)))
                 .toList();
         if (!behind.isEmpty()) {
-            reasons.add("%s has about %d s of input waiting, at its present rate%s"
+            String id = behind.getFirst().info().id();
+            String text = "%s has about %d s of input waiting, at its present rate%s"
                     .formatted(
-                            behind.getFirst().info().id(),
+                            id,
                             secondsOfLag(behind.getFirst()),
-                            behind.size() == 1 ? "" : ", and " + (behind.size() - 1) + " more are behind"));
+                            behind.size() == 1 ? "" : ", and " + (behind.size() - 1) + " more are behind");
+            reasons.add(WorkerProblem.WORKER_LAGGING.of(id, text));
         }
-        return new Health(reasons.isEmpty(), reasons);
+        return reasons;
     }
 
     /** A job's exception may quote a stranger's record, which must not forge a line or steer the operator's terminal. */
-    static List<String> problemsOf(JobStatus status) {
+    static List<Problem> problemsOf(JobStatus status) {
         return status.problems().stream()
-                .map(problem -> CONTROL_CHARACTER.matcher(problem).replaceAll(" "))
+                .map(problem -> problem.withText(
+                        CONTROL_CHARACTER.matcher(problem.text()).replaceAll(" ")))
                 .toList();
     }
 

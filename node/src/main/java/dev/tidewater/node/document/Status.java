@@ -5,6 +5,7 @@ import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  *
  * @param http the base URL of the node that answered
  * @param controller the address of the controller that leads
+ * @param codedProblems one for each of the reasons in {@code health}; absent from a node of a release that had no codes
  * @param workers all that are not spares
  * @param unowned the ranges that no worker has now
  */
@@ -31,6 +33,7 @@ public record Status(
         int partitions,
         List<StageProgress> stages,
         List<String> problems,
+        Optional<List<Problem>> codedProblems,
         JobStatus.Plan plan,
         List<PastPlan> history,
         List<Worker> workers,
@@ -56,7 +59,8 @@ public record Status(
                 Capacity.of(status),
                 status.partitions(),
                 StageProgress.of(status, nowMillis),
-                Health.problemsOf(status),
+                Health.problemsOf(status).stream().map(Problem::text).toList(),
+                Optional.of(Health.reasonsOf(status)),
                 status.plan(),
                 status.history(),
                 all.stream().filter(worker -> !worker.is(JobStatus.Role.SPARE)).toList(),
@@ -76,11 +80,11 @@ public record Status(
                 .count();
     }
 
-    public Status withProblems(List<String> more) {
-        List<String> all = Stream.concat(problems.stream(), more.stream()).toList();
+    public Status withProblems(List<Problem> more) {
+        List<String> texts = more.stream().map(Problem::text).toList();
         return new Status(
                 job,
-                health.with(more),
+                health.with(texts),
                 bootstrap,
                 http,
                 controller,
@@ -89,7 +93,9 @@ public record Status(
                 capacity,
                 partitions,
                 stages,
-                all,
+                Stream.concat(problems.stream(), texts.stream()).toList(),
+                codedProblems.map(
+                        coded -> Stream.concat(coded.stream(), more.stream()).toList()),
                 plan,
                 history,
                 workers,
@@ -186,7 +192,7 @@ public record Status(
                     status.eventsPerSecond(),
                     status.bytes(),
                     status.bytesLeft(),
-                    status.problem(),
+                    status.problem().map(Problem::text),
                     status.waitsFor().map(Status::lowerCase),
                     status.stalledMillis());
         }

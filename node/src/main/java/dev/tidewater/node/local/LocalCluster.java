@@ -2,6 +2,8 @@ package dev.tidewater.node.local;
 
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.protocol.problem.JobProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.node.document.Planned;
@@ -178,12 +180,18 @@ public final class LocalCluster {
     }
 
     /** The broker or controllers that have died, which the job's own status cannot name. */
-    public List<String> problems() {
+    public List<Problem> problems() {
         return directory.read().processes().stream()
                 .filter(member -> !member.is(Member.WORKER) && !member.isAlive())
-                .map(member -> "%s is not running (see %s); 'tidewater up --dir %s' starts it again"
-                        .formatted(member.id(), directory.log(member.id()), directory.root()))
+                .map(this::notRunning)
                 .toList();
+    }
+
+    private Problem notRunning(Member member) {
+        String command = "tidewater up --dir " + directory.root();
+        String text = "%s is not running (see %s); '%s' starts it again"
+                .formatted(member.id(), directory.log(member.id()), command);
+        return JobProblem.PROCESS_DOWN.of(member.id(), text).withRemedy(command);
     }
 
     private ClusterRecord recordFor(Blueprint blueprint) {

@@ -1,7 +1,7 @@
 package dev.tidewater.node.local;
 
-import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.Status;
@@ -129,13 +129,15 @@ final class Upgrade {
     private Member startBeforeTopics(Runnable createTopics) {
         starter.startWorkers(1, "--await-outputs");
         Member worker = starter.started().getLast();
-        String passed = JobStatus.awaitsOutput(worker.id());
-        await(
-                worker.id() + " to be checked",
-                PATIENCE,
-                () -> isListed(worker) || status().problems().stream().anyMatch(problem -> problem.startsWith(passed)));
+        await(worker.id() + " to be checked", PATIENCE, () -> isListed(worker) || awaitsOutput(worker));
         createTopics.run();
         return awaitJoining(worker);
+    }
+
+    private boolean awaitsOutput(Member worker) {
+        return status().codedProblems().orElse(List.of()).stream()
+                .anyMatch(problem -> problem.is(UpgradeProblem.NEW_OUTPUT_MISSING)
+                        && problem.subject().equals(worker.id()));
     }
 
     /** It takes as long as the state needs. */

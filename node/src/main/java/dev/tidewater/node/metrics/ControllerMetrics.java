@@ -5,12 +5,15 @@ import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.ProblemCode;
 import dev.tidewater.node.document.Health;
 import dev.tidewater.node.document.StageProgress;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** What a controller exports. Only the leader speaks for the job, in a number of series that does not grow with it. */
@@ -36,6 +39,7 @@ final class ControllerMetrics {
                 "job_problems",
                 "How many reasons the status gives for ill health.",
                 health.reasons().size());
+        writeProblems(status, sheet);
         sheet.gauge("job_wanted_workers", "How many workers the job should have.", status.wantedWorkers());
         sheet.gauge(
                 "job_wanted_machines",
@@ -130,6 +134,19 @@ final class ControllerMetrics {
                         .toList(),
                 labels,
                 stage -> stage.watermarkLagMillis().orElseThrow() / 1000.0);
+    }
+
+    /** Every code that this build knows has a series, and so has any other that a later build's worker reports. */
+    private static void writeProblems(JobStatus status, Sheet sheet) {
+        Map<String, Integer> counts = new TreeMap<>();
+        ProblemCode.all().forEach(known -> counts.put(known.code(), 0));
+        Health.reasonsOf(status).forEach(problem -> counts.merge(problem.code(), 1, Integer::sum));
+        sheet.gauges(
+                "job_problems_by_code",
+                "The reasons for ill health, by the codes that the runbook explains.",
+                counts.entrySet(),
+                count -> Labels.of("code", count.getKey()),
+                Map.Entry::getValue);
     }
 
     private static Labels labelled(String name, Enum<?> value) {

@@ -155,7 +155,7 @@ function inkAt({ kind, range, shown }, depth) {
 function remarkOn({ kind, range, move, level, to }) {
   if (kind === 'planned') return bytes(move.bytes);
   if (kind === 'frozen') return `→ ${to}`;
-  if (range.problem) return range.problem.startsWith('stalled') ? 'stalled' : 'blocked';
+  if (range.problem) return range.problem_code === 'ranges-stalled' ? 'stalled' : 'blocked';
   if (range.phase === 'waiting') return 'waiting';
   return range.phase === 'landing' ? percent(level) : `${count(range.events_per_second)}/s`;
 }

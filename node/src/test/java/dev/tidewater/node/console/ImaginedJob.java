@@ -12,6 +12,8 @@ import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,7 +91,11 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 List.of(rate),
                 RANGE_BYTES,
                 bytesLeft,
-                trouble.filter(_ -> partition == 0));
+                problem().filter(_ -> partition == 0));
+    }
+
+    private Optional<Problem> problem() {
+        return trouble.map(text -> CallProblem.RECORD_BLOCKED.of("in-0", text));
     }
 
     private JobStatus status(long now, List<JobStatus.Worker> all, List<Observation.Move> moves) {
@@ -114,7 +120,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 true,
                 plan,
                 all,
-                trouble.stream().toList(),
+                problem().stream().toList(),
                 List.of(),
                 List.of(),
                 List.of());

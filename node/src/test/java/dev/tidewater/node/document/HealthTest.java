@@ -13,8 +13,11 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.protocol.problem.Problem;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HealthTest {
@@ -30,8 +33,26 @@ class HealthTest {
         assertThat(withLag(0, "bad \033[2J\nforged").reasons()).containsExactly("bad  [2J forged");
     }
 
-    /** A quarter of a partition, at 100 events a second. */
+    @Test
+    void theStatusHasCodesBesideItsTextsEvenOneThatThisBuildDoesNotKnow() {
+        byte[] json = Json.write(Status.of(jobWithLag(20_000, "it is\nbroken"), 0, "", ""));
+
+        assertThat(new String(json, StandardCharsets.UTF_8))
+                .contains(
+                        "\"problems\":[\"it is broken\"]",
+                        "\"coded_problems\":[{\"code\":\"of-a-later-build\",\"subject\":\"w1\",\"remedy\":\"tidewater mend\",\"text\":\"it is broken\"}",
+                        "{\"code\":\"worker-lagging\",\"subject\":\"w1\",\"remedy\":null,");
+        assertThat(Json.read(json, Status.class).codedProblems().orElseThrow())
+                .map(Problem::code)
+                .containsExactly("of-a-later-build", "worker-lagging");
+    }
+
     private static Health withLag(long lag, String... problems) {
+        return Health.of(jobWithLag(lag, problems));
+    }
+
+    /** A quarter of a partition, at 100 events a second. */
+    private static JobStatus jobWithLag(long lag, String... problems) {
         Range quarter = new Range(0, new Slice(0, Keys.HASH_LIMIT / 4));
         RangeStatus range = new RangeStatus(
                 quarter,
@@ -52,7 +73,7 @@ class HealthTest {
                 Readiness.WARM,
                 List.of(range),
                 Counters.ZERO);
-        return Health.of(new JobStatus(
+        return new JobStatus(
                 "job",
                 address,
                 List.of(new JobStatus.Stage("in", "in", 0, 1, false, List.of())),
@@ -61,9 +82,11 @@ class HealthTest {
                 true,
                 new JobStatus.Plan(1, "", 0, false, 1, 0, 1, 0),
                 List.of(worker),
-                List.of(problems),
+                Stream.of(problems)
+                        .map(text -> new Problem("of-a-later-build", "w1", Optional.of("tidewater mend"), text))
+                        .toList(),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of());
     }
 }

@@ -36,7 +36,6 @@ record Blocks(Operator operator) {
             Pattern.compile("(\\w+)-(\\d+): offsets (\\d+) to (\\d+) are never processed");
     private static final Pattern RESENT = Pattern.compile("may duplicate up to (\\d+) records? of ([\\w.-]+),");
 
-    private static final Pattern BLOCKED = Pattern.compile("cannot publish to ([\\w.-]+)-(\\d+): (.*?)resume-output");
     private static final Pattern FORGOTTEN =
             Pattern.compile("the broker has forgotten producer (\\d+), and records after offset (\\d+)(, or where)?");
 
@@ -67,7 +66,7 @@ record Blocks(Operator operator) {
             operator.send(A_WHILE);
         }
         operator.cluster().startJob();
-        return resetInputs("a re-created input", done);
+        return resetInputs("a re-created input", "input-recreated", done);
     }
 
     private boolean overtrimmedInput() throws IOException {
@@ -84,7 +83,7 @@ record Blocks(Operator operator) {
         numbering.doom(Map.of());
         operator.send(Duration.ofSeconds(1));
         operator.cluster().startJob();
-        return resetInputs("a trimmed input", done);
+        return resetInputs("a trimmed input", "input-trimmed", done);
     }
 
     /** So that the checker knows just where the job is. */
@@ -93,9 +92,9 @@ record Blocks(Operator operator) {
         return operator.recovery().test("before an operation");
     }
 
-    private boolean resetInputs(String cause, List<Long> doneBefore) throws IOException {
+    private boolean resetInputs(String cause, String code, List<Long> doneBefore) throws IOException {
         for (String input : operator.workload().inputs()) {
-            if (!operator.awaitUnhealthy(cause + ", " + input, input, "reset-input")) {
+            if (!operator.awaitUnhealthy(cause + ", " + input, code, input, "reset-input")) {
                 return false;
             }
         }
@@ -130,7 +129,7 @@ record Blocks(Operator operator) {
         operator.send(A_WHILE);
         ((ShopWorkload) operator.workload()).sendPoison();
         operator.send(A_WHILE);
-        if (!operator.awaitUnhealthy("a poison record", "the order is poison", "skip-record")) {
+        if (!operator.awaitUnhealthy("a poison record", "record-blocked", "the order is poison", "skip-record")) {
             return false;
         }
         List<List<String>> remedies = operator.advice("skip-record");
@@ -142,7 +141,7 @@ record Blocks(Operator operator) {
             return false;
         }
         operator.restartFromNothing();
-        if (!operator.awaitUnhealthy("the poison record after a restart", "the order is poison")
+        if (!operator.awaitUnhealthy("the poison record after a restart", "record-blocked", "the order is poison")
                 || operator.confirm(remedy).isEmpty()) {
             return false;
         }
@@ -178,7 +177,7 @@ record Blocks(Operator operator) {
                 .divert(new Repeats(losses.tailsOfOutputs(), operator.setting().recorder()));
         loss.run();
         operator.cluster().startJob();
-        boolean freed = operator.awaitUnhealthy("an output that cannot be known", "resume-output")
+        boolean freed = operator.awaitUnhealthy("an output that cannot be known", "output-in-doubt", "resume-output")
                 && resumeOutputs()
                 && operator.recovery().test("once its outputs are resumed");
         operator.readToTheEnd(workload.outputs());
@@ -209,11 +208,9 @@ record Blocks(Operator operator) {
     /** A resend ends every block of its partition, so each of them must be right. */
     private void resendWhatKafkaHasForgotten(Repeats repeats) {
         Map<TopicPartition, List<String>> causes = operator.setting().api().status().stream()
-                .flatMap(status -> status.health().reasons().stream())
-                .flatMap(reason -> BLOCKED.matcher(reason).results())
-                .collect(groupingBy(
-                        block -> new TopicPartition(block.group(1), Integer.parseInt(block.group(2))),
-                        mapping(block -> block.group(3), toList())));
+                .flatMap(status -> status.codedProblems().stream())
+                .filter(problem -> problem.code().matches("output-in-doubt|output-record-refused"))
+                .collect(groupingBy(Blocks::partitionOf, mapping(Blocks::evidenceOf, toList())));
         causes.forEach((partition, itsCauses) -> {
             if (itsCauses.stream().allMatch(cause -> isConfirmedByKafka(partition, cause))) {
                 operator.setting().recorder().note("the operator resends to " + partition);
@@ -222,6 +219,17 @@ record Blocks(Operator operator) {
                 resend(List.of("resume-output", "--topic", partition.topic(), "--partition", index, "--resend"));
             }
         });
+    }
+
+    private static TopicPartition partitionOf(Status.Problem block) {
+        String name = block.subject();
+        int dash = name.lastIndexOf('-');
+        return new TopicPartition(name.substring(0, dash), Integer.parseInt(name.substring(dash + 1)));
+    }
+
+    /** What the job tells a person that it has seen, which is itself under test. */
+    private static String evidenceOf(Status.Problem block) {
+        return block.text().replaceFirst(".*?" + Pattern.quote(block.subject() + ": "), "");
     }
 
     private boolean isConfirmedByKafka(TopicPartition partition, String cause) {

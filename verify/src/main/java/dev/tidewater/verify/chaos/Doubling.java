@@ -72,7 +72,7 @@ record Doubling(Operator operator) {
     }
 
     private boolean handOver(String input, List<String> job) throws IOException {
-        if (!operator.awaitUnhealthy("the input's new partitions", input, "partitions", "savepoint")) {
+        if (!operator.awaitUnhealthy("the input's new partitions", "input-grew", input, "partitions", "savepoint")) {
             return false;
         }
         Cluster.Reply taken = operator.cluster().command(List.of("savepoint", "take", "--stop"));

@@ -60,7 +60,7 @@ record Drills(Operator operator) {
     private boolean quotaInAFailover() throws IOException {
         int before = operator.cluster().fences().size();
         operator.operations().during(Operation.QUOTA_IN_A_FAILOVER, () -> {
-            operator.awaitUnhealthy("the quota", "throttled", "producer_byte_rate");
+            operator.awaitUnhealthy("the quota", "kafka-throttled", "throttled", "producer_byte_rate");
             Routine.sleep(TO_SLOW_DOWN.toMillis());
             operator.cluster()
                     .restartWorker(operator.setting()
@@ -140,7 +140,7 @@ record Drills(Operator operator) {
     /** For so long that {@link HealthCheck} has something to judge. */
     private boolean frozenStore() throws IOException {
         Repair thaw = operator.cluster().freezeStore();
-        operator.awaitUnhealthy("a frozen store", "store");
+        operator.awaitUnhealthy("a frozen store", "store-unavailable|state-unavailable|ranges-stalled", "store");
         Routine.sleep(HealthCheck.MAX_STALL.plusSeconds(10).toMillis());
         thaw.run();
         return true;

@@ -71,16 +71,22 @@ record Operator(
         return await(goal, Duration.ZERO, () -> holds ? Optional.empty() : Optional.of(otherwise.toString()));
     }
 
-    /** Waits until the job is unhealthy, for a reason that has each of these patterns in it. */
-    boolean awaitUnhealthy(String cause, String... patterns) {
+    /**
+     * Waits until the job is unhealthy, with a problem whose code matches {@code codes}.
+     *
+     * @param patterns what its text must also tell a person
+     */
+    boolean awaitUnhealthy(String cause, String codes, String... patterns) {
         return await("the status names " + cause, () -> {
-            Optional<Status.Health> health = setting.api().status().map(Status::health);
-            boolean named = health.filter(said -> !said.healthy()).stream()
-                    .flatMap(said -> said.reasons().stream())
+            Optional<Status> status = setting.api().status();
+            boolean named = status.filter(said -> !said.health().healthy()).stream()
+                    .flatMap(said -> said.codedProblems().stream())
+                    .filter(problem -> problem.code().matches(codes))
+                    .map(Status.Problem::text)
                     .anyMatch(reason -> Stream.of(patterns)
                             .allMatch(each ->
                                     Pattern.compile(each).matcher(reason).find()));
-            return named ? Optional.empty() : Optional.of("it says " + health);
+            return named ? Optional.empty() : Optional.of("it says " + status.map(Status::codedProblems));
         });
     }
 
@@ -88,8 +94,9 @@ record Operator(
     List<List<String>> advice(String command) {
         Pattern quoted = Pattern.compile("tidewater (" + command + "(?: --[a-z]+ [\\w.-]*\\w)*)");
         return setting.api().latest().stream()
-                .flatMap(status -> status.health().reasons().stream())
-                .flatMap(reason -> quoted.matcher(reason).results())
+                .flatMap(status -> status.codedProblems().stream())
+                .flatMap(problem -> Stream.ofNullable(problem.remedy()))
+                .flatMap(remedy -> quoted.matcher(remedy).results())
                 .map(found -> List.of(found.group(1).split(" ", -1)))
                 .distinct()
                 .toList();

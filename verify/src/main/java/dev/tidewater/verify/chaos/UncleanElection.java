@@ -64,7 +64,11 @@ record UncleanElection(Operator operator, Blocks blocks) {
         place(partitions, List.of(BEHIND, AHEAD, 3));
         kafka.configure(output, Map.of("min.insync.replicas", "2"));
 
-        boolean freed = operator.awaitUnhealthy("lost results", output.getFirst(), "resume-output|accept-loss")
+        boolean freed = operator.awaitUnhealthy(
+                        "lost results",
+                        "output-in-doubt|output-tail-lost",
+                        output.getFirst(),
+                        "resume-output|accept-loss")
                 && operator.await("the job goes on after the loss", this::followAdvice)
                 && operator.recovery().test("once the loss is accepted");
         kafka.configure(output, Map.of(STAMP_LIMIT, "300000"));
@@ -77,8 +81,8 @@ record UncleanElection(Operator operator, Blocks blocks) {
         blocks.resendAsAdvised();
         // The dead broker never answered the last batches, so the job waits until they are too old to be taken.
         operator.setting().api().latest().stream()
-                .flatMap(status -> status.problems().stream())
-                .filter(problem -> problem.contains(STAMP_LIMIT))
+                .flatMap(status -> status.codedProblems().stream())
+                .filter(problem -> problem.code().equals("output-resuming"))
                 .findAny()
                 .ifPresent(_ -> operator.kafka().configure(output(), Map.of(STAMP_LIMIT, "15000")));
         operator.advice("accept-loss").forEach(remedy -> operator.cluster().command(Operator.with(remedy, "--yes")));

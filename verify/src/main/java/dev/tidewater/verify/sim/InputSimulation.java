@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavedPositions;
@@ -322,7 +323,7 @@ final class InputSimulation extends Simulation {
 
     private Optional<String> unblockedRange() {
         return firstRangeThat(range -> range.problem()
-                .filter(problem -> problem.contains("partitions but had"))
+                .filter(problem -> problem.is(InputProblem.INPUT_GREW))
                 .isEmpty());
     }
 

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.OutputRecords.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.verify.sim.check.Audit;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
@@ -346,9 +347,7 @@ final class LedgerSimulation extends Simulation {
         cluster.kafka().grow(Ledger.INPUT, scenario.partitions() + 1);
         senders.sendAfterGrowth(scenario.partitions() + 1);
         progress.await("the job to notice", () -> {
-            boolean noticed = operator.status().stream()
-                    .flatMap(job -> job.problems().stream())
-                    .anyMatch(problem -> problem.contains("partitions"));
+            boolean noticed = operator.status().stream().anyMatch(job -> job.has(InputProblem.INPUT_GREW));
             return noticed ? Optional.empty() : Optional.of("it reports no problem with its input's partitions");
         });
         timeline().runFor(Timeline.SECONDS);

@@ -8,6 +8,9 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.ProgressChecker;
@@ -94,7 +97,10 @@ final class Losses {
         if (isWorkingSet.test(victim.get())) {
             progress.await("the job to rest without a working set", progress::unrest);
         } else if (runsInUse.get().contains(victim.get())) {
-            awaitProblem(victim.get());
+            awaitProblem(
+                    victim.get(),
+                    problem -> problem.is(StoreProblem.STORE_FILE_LOST)
+                            && problem.subject().equals(victim.get()));
             world.timeline().runFor(3 * collectionNanos);
             if (!cluster.store().names().contains(garbage)) {
                 throw new Violation("P8", "garbage was collected while the store lacked " + victim.get());
@@ -110,7 +116,7 @@ final class Losses {
         world.timeline().runFor(world.dice().uniform(0, 200 * Timeline.MILLIS));
         recreate(Cluster.TOPICS.journal());
         load.run();
-        awaitProblem("tidewater replace-journal");
+        awaitProblem("the lost journal", problem -> problem.is(KafkaProblem.JOURNAL_LOST));
         world.timeline().runFor(world.dice().uniform(0, 10 * Timeline.SECONDS));
         awaitReplacement(RemedyAnswer.Kind.APPLIED);
         if (world.dice().chance(0.5)) {
@@ -136,8 +142,9 @@ final class Losses {
             }
         });
         cluster.workers().forEach(cluster::boot);
-        awaitProblem(trimmed ? "has trimmed its journal" : "was deleted and created again");
-        awaitProblem("from a savepoint");
+        KafkaProblem code = trimmed ? KafkaProblem.JOURNAL_TRIMMED : KafkaProblem.JOURNAL_LOST_WITH_WORKER;
+        awaitProblem(code.code(), problem -> problem.is(code));
+        awaitProblem("a savepoint as a way out", problem -> problem.text().contains("from a savepoint"));
         awaitReplacement(RemedyAnswer.Kind.REFUSED);
         world.timeline().runFor(5 * Timeline.SECONDS);
     }
@@ -225,11 +232,11 @@ final class Losses {
         });
     }
 
-    private void awaitProblem(String text) {
-        progress.await("the status to speak of " + text, () -> {
+    private void awaitProblem(String what, Predicate<Problem> isIt) {
+        progress.await("the status to speak of " + what, () -> {
             boolean said = operator.status().stream()
                     .flatMap(job -> job.problems().stream())
-                    .anyMatch(problem -> problem.contains(text));
+                    .anyMatch(isIt);
             return said ? Optional.empty() : Optional.of("it does not");
         });
     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -43,7 +44,9 @@ class BlockedFailoverTest extends StagedJob {
         cluster.workers().forEach(cluster::boot);
         world.timeline().runFor(20 * Timeline.SECONDS);
 
-        List<String> problems = operator.status().orElseThrow().problems();
+        List<String> problems = operator.status().orElseThrow().problems().stream()
+                .map(Problem::text)
+                .toList();
         assertThat(problems)
                 .anyMatch(problem -> problem.contains("is blocked") && problem.contains("not authorized"))
                 .noneMatch(problem -> problem.contains("start more") || problem.contains("cannot join"));

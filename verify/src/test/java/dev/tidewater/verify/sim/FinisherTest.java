@@ -18,6 +18,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.ports.SimKafka;
@@ -143,7 +144,9 @@ class FinisherTest {
         }
         world.timeline().runFor(10 * SECONDS);
         assertThat(heldByOthers()).isLessThan(SHARED_BYTES + 2 * backlog * RECORD_BYTES);
-        assertThat(others).anyMatch(each -> each.problem().orElse("").contains("until other failovers have got on"));
+        assertThat(others)
+                .anyMatch(each ->
+                        each.problem().map(Problem::text).orElse("").contains("until other failovers have got on"));
 
         mend.run();
         world.timeline().runFor(30 * SECONDS);

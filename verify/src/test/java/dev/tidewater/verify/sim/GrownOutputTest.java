@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ class GrownOutputTest extends StagedJob {
 
         assertThat(written).noneMatch(partition -> partition.topic().equals(topic));
         assertThat(operator.status().orElseThrow().problems())
+                .map(Problem::text)
                 .anyMatch(problem -> problem.startsWith("output " + topic + " now has " + partitions)
                         && problem.contains("--adopt-partitions"))
                 .noneMatch(problem -> problem.contains("rescale"));

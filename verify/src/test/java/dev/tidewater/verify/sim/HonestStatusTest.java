@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -82,13 +83,18 @@ class HonestStatusTest extends StagedJob {
     void aDeadWorkersProblemsAreNotShownAsCurrent() {
         var _ = cluster.kafka().takeOffline(Ledger.ENTRIES.topic());
         senders.touchEveryKey();
-        await("a complaint", () -> status().problems().stream().anyMatch(it -> it.matches("w\\S* cannot publish.*")));
+        await(
+                "a complaint",
+                () -> status().problems().stream()
+                        .map(Problem::text)
+                        .anyMatch(it -> it.matches("w\\S* cannot publish.*")));
 
         cluster.workers().forEach(Machine::kill);
         cluster.workers().forEach(cluster::boot);
         world.timeline().runFor(30 * SECONDS);
 
         assertThat(status().problems())
+                .map(Problem::text)
                 .anyMatch(problem -> problem.contains("the failover of"))
                 .noneMatch(problem -> problem.matches("w\\S* cannot publish.*"));
     }

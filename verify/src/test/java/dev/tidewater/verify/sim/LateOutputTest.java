@@ -189,7 +189,8 @@ class LateOutputTest {
         finisher.resume(new Resumption(OUTPUT, PRODUCER, 1, end()));
         finisher.add(commitAt(end()));
         world.timeline().runFor(600 * SECONDS);
-        assertThat(finisher.problem().orElseThrow()).contains("within 7202 s", "message.timestamp.before.max.ms");
+        assertThat(finisher.problem().orElseThrow().text())
+                .contains("within 7202 s", "message.timestamp.before.max.ms");
 
         kafka.setMostStampAgeMillis(300_000);
         world.timeline().runFor(10 * SECONDS);
@@ -210,7 +211,7 @@ class LateOutputTest {
 
         OutputDoubt doubt = finisher.doubts().getFirst();
         assertThat(doubt.needsNewProducerId()).isTrue();
-        assertThat(finisher.problem().orElseThrow()).contains("resume-output");
+        assertThat(finisher.problem().orElseThrow().text()).contains("resume-output");
         finisher.resume(new Resumption(OUTPUT, PRODUCER + 1, doubt.firstSequence(), doubt.end()));
         world.timeline().runFor(50 * SECONDS);
 

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -128,7 +129,9 @@ class LostInputTailTest extends StagedJob {
     private void awaitBlock() {
         await(
                 "the block",
-                () -> status(job -> job.problems().stream().anyMatch(problem -> problem.contains("reset-input"))));
+                () -> status(job -> job.problems().stream()
+                        .map(Problem::text)
+                        .anyMatch(problem -> problem.contains("reset-input"))));
         world.timeline().runFor(10 * Timeline.SECONDS);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import org.junit.jupiter.api.Test;
 
@@ -21,14 +22,15 @@ class MixedBuildsTest extends StagedUpgrade {
         upgradeOneWorker();
 
         world.timeline().runFor(9 * 60 * SECONDS);
-        assertThat(status().problems()).noneMatch(problem -> problem.contains("different code"));
+        assertThat(status().problems()).map(Problem::text).noneMatch(problem -> problem.contains("different code"));
         world.timeline().runFor(2 * 60 * SECONDS);
         assertThat(status().problems())
+                .map(Problem::text)
                 .anyMatch(problem -> problem.contains("first") && problem.contains("different code or parameters"));
 
         carryOut(new Command.Drain("first"));
         world.timeline().runFor(11 * 60 * SECONDS);
         assertThat(having(Role.ACTIVE)).doesNotContain("first");
-        assertThat(status().problems()).noneMatch(problem -> problem.contains("different code"));
+        assertThat(status().problems()).map(Problem::text).noneMatch(problem -> problem.contains("different code"));
     }
 }

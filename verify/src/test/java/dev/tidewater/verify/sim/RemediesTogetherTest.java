@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -78,7 +79,9 @@ class RemediesTogetherTest extends StagedJob {
 
         reportStuck(network, before);
         assertThat(order(skip)).isEqualTo(RemedyAnswer.Kind.REFUSED);
-        assertThat(operator.status().orElseThrow().problems()).noneMatch(problem -> problem.contains("skip-record"));
+        assertThat(operator.status().orElseThrow().problems())
+                .map(Problem::text)
+                .noneMatch(problem -> problem.contains("skip-record"));
 
         reportStuck(network, newestEpoch());
         assertThat(order(skip)).isEqualTo(RemedyAnswer.Kind.APPLIED);
@@ -176,7 +179,10 @@ class RemediesTogetherTest extends StagedJob {
     }
 
     private void awaitProblem(String text) {
-        await(text, () -> status(job -> job.problems().stream().anyMatch(problem -> problem.contains(text))));
+        await(
+                text,
+                () -> status(
+                        job -> job.problems().stream().map(Problem::text).anyMatch(problem -> problem.contains(text))));
     }
 
     private boolean status(Predicate<JobStatus> reached) {

@@ -58,12 +58,14 @@ class ReplacedInputTest extends StagedJob {
     void anInputThatHadGrownAndIsCreatedAgainIsNoLongerSaidToHaveGrown() {
         cluster.kafka().grow(Ledger.INPUT, 2 * scenario.partitions());
         world.timeline().runFor(10 * Timeline.SECONDS);
-        assertThat(ranges()).allMatch(range -> range.problem().orElseThrow().contains("partitions but had"));
+        assertThat(ranges())
+                .allMatch(range -> range.problem().orElseThrow().text().contains("partitions but had"));
 
         cluster.kafka().recreate(Ledger.INPUT, scenario.partitions());
         world.timeline().runFor(10 * Timeline.SECONDS);
 
-        assertThat(ranges()).allMatch(range -> range.problem().orElseThrow().contains("reset-input"));
+        assertThat(ranges())
+                .allMatch(range -> range.problem().orElseThrow().text().contains("reset-input"));
         assertThat(ranges()).isNotEmpty().extracting(RangeStatus::lag).containsOnly(RangeStatus.UNKNOWN);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.List;
@@ -28,6 +29,7 @@ class SharedFailoverTest {
 
             assertThat(activeIn(atFailover.orElseThrow())).isEqualTo(survivors);
             assertThat(atFailover.orElseThrow().problems())
+                    .map(Problem::text)
                     .noneMatch(problem -> problem.matches(".*(start more|warming up).*"));
             await(
                     "a spare to join",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Weather;
 import java.util.Comparator;
@@ -83,7 +84,7 @@ class SickMembersTest extends StagedJob {
 
         Runnable mend = sick.disk().fill();
         loadFor(15 * MINUTE);
-        List<String> problems = status().problems();
+        List<String> problems = status().problems().stream().map(Problem::text).toList();
         List<String> active =
                 inRole(JobStatus.Role.ACTIVE).stream().map(Machine::host).toList();
         mendAndCatchUp(mend);
@@ -128,7 +129,9 @@ class SickMembersTest extends StagedJob {
         loadFor(5 * MINUTE);
 
         assertThat(missingAfterAPause()).isEmpty();
-        assertThat(status().problems()).anyMatch(problem -> problem.contains("9 of 9 workers do not hear"));
+        assertThat(status().problems())
+                .map(Problem::text)
+                .anyMatch(problem -> problem.contains("9 of 9 workers do not hear"));
         assertThat(terms()).isEqualTo(terms);
         assertThat(leader()).isEqualTo(leader);
         mendAndCatchUp(mend);
@@ -184,6 +187,7 @@ class SickMembersTest extends StagedJob {
 
         assertThat(inRole(JobStatus.Role.SPARE)).containsExactly(sick);
         assertThat(status().problems())
+                .map(Problem::text)
                 .anyMatch(problem -> problem.startsWith(sick.workerId() + " is given no ranges, since its disk"));
         mendAndCatchUp(mend);
         await("all to be at work", () -> inRole(JobStatus.Role.ACTIVE).contains(sick));

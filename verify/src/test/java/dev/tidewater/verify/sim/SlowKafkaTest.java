@@ -8,6 +8,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
@@ -78,7 +79,9 @@ class SlowKafkaTest extends StagedJob {
         slowness.throttle(cluster.machines().stream().map(Machine::host).collect(Collectors.toSet()), 6 * SECONDS);
         liveThroughMovesAndFailures();
 
-        assertThat(operator.status().orElseThrow().problems()).anyMatch(it -> it.contains("is throttled by Kafka"));
+        assertThat(operator.status().orElseThrow().problems())
+                .map(Problem::text)
+                .anyMatch(it -> it.contains("is throttled by Kafka"));
     }
 
     private void liveThroughMovesAndFailures() {

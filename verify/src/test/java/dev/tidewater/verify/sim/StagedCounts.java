@@ -11,10 +11,10 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -139,7 +139,9 @@ abstract class StagedCounts {
     }
 
     List<String> problems() {
-        return operator.status().map(JobStatus::problems).orElse(List.of("no controller gives a status"));
+        return operator.status()
+                .map(job -> job.problems().stream().map(Problem::text).toList())
+                .orElse(List.of("no controller gives a status"));
     }
 
     /** For a loss that the job cannot make good: it must at least not call itself healthy. */

@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
@@ -120,7 +121,9 @@ class StuckOutputTest extends StagedJob {
             world.timeline().runFor(100 * MILLIS);
         }
 
-        assertThat(operator.status().orElseThrow().problems()).anyMatch(it -> it.contains("cannot publish"));
+        assertThat(operator.status().orElseThrow().problems())
+                .map(Problem::text)
+                .anyMatch(it -> it.contains("cannot publish"));
         for (SimPartition journal : cluster.kafka().partitions(Cluster.TOPICS.journal())) {
             assertThat(journal.extent().end() - journal.extent().start()).isLessThan(1_500);
         }

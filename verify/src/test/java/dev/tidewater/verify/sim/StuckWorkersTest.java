@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -64,13 +65,14 @@ class StuckWorkersTest {
     @Test
     void moreWorkersAreAdvisedOnlyOnceNoneIsStuck() {
         assertThat(status().problems())
+                .map(Problem::text)
                 .anyMatch(problem ->
                         problem.contains("is stuck in the job's code") && problem.endsWith(site.skipCommand()))
                 .noneMatch(problem -> problem.contains("start more"));
 
         stuck.clear();
         runSeconds(5);
-        assertThat(status().problems()).anyMatch(problem -> problem.contains("start more"));
+        assertThat(status().problems()).map(Problem::text).anyMatch(problem -> problem.contains("start more"));
     }
 
     @Test
@@ -82,6 +84,7 @@ class StuckWorkersTest {
         assertThat(((Result.Ok<RemedyAnswer>) answers.getFirst()).value().kind())
                 .isEqualTo(RemedyAnswer.Kind.APPLIED);
         assertThat(status().problems())
+                .map(Problem::text)
                 .anyMatch(problem -> problem.contains("has been skipped, so restart " + stuck.getFirst()))
                 .noneMatch(problem -> problem.contains("skip-record") || problem.contains("start more"));
 

@@ -28,6 +28,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -978,7 +979,7 @@ class TimeUnderFaultsTest {
     }
 
     private List<String> problems() {
-        return status().problems();
+        return status().problems().stream().map(Problem::text).toList();
     }
 
     private JobStatus status() {

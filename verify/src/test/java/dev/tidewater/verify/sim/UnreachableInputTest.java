@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import java.lang.reflect.Proxy;
@@ -43,6 +44,7 @@ class UnreachableInputTest extends StagedJob {
 
         assertThat(missing).isEmpty();
         assertThat(duringTheCut.problems())
+                .map(Problem::text)
                 .anyMatch(problem -> problem.contains("is given no ranges, since it cannot reach the broker of"));
         assertThat(newestTerm(duringTheCut)).isEqualTo(newestBefore + 1);
         world.timeline().runFor(10 * SECONDS);

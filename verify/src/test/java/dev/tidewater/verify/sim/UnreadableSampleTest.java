@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.io.IOException;
@@ -22,6 +23,7 @@ class UnreadableSampleTest extends StagedTallies {
         var _ = cluster.addWorker("newer");
 
         await(() -> operator.status().orElseThrow().problems().stream()
+                .map(Problem::text)
                 .anyMatch(problem -> problem.startsWith("worker newer cannot join") && problem.contains("is damaged")));
 
         damaged.set(false);

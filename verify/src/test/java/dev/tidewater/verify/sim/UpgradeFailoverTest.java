@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -104,7 +105,7 @@ class UpgradeFailoverTest {
 
             serveEveryKey();
             assertThat(having(Role.SPARE)).contains("first");
-            assertThat(status().problems()).anyMatch(problem -> problem.contains("start a second"));
+            assertThat(status().problems()).map(Problem::text).anyMatch(problem -> problem.contains("start a second"));
             first.retire();
             world.timeline().runFor(120 * Timeline.SECONDS);
 
@@ -166,6 +167,7 @@ class UpgradeFailoverTest {
             await(
                     "the reason",
                     () -> status().problems().stream()
+                            .map(Problem::text)
                             .anyMatch(problem -> problem.contains("waits for a worker with the newest code")));
             var _ = cluster.addWorker("second");
             serveEveryKey();

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
@@ -352,7 +353,7 @@ class WrongStoreTest extends StagedJob {
         await(
                 String.join(" ... ", parts),
                 () -> operator.status().stream()
-                        .flatMap(job -> job.problems().stream())
+                        .flatMap(job -> job.problems().stream().map(Problem::text))
                         .anyMatch(problem -> Stream.of(parts).allMatch(problem::contains)));
     }
 }

@@ -9,6 +9,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,7 +126,7 @@ public final class ControlLogWriter {
         return afterUnsent.size() + (appender.isBusy() ? afterInFlight.size() : 0) >= MOST_WAITING_EFFECTS;
     }
 
-    public Optional<String> problem() {
+    public Optional<Problem> problem() {
         return appendProblem().or(() -> throttling().or(this::slowness));
     }
 
@@ -133,11 +135,14 @@ public final class ControlLogWriter {
         return latency().compareTo(settings.failureTimeout()) > 0;
     }
 
-    private Optional<String> appendProblem() {
+    private Optional<Problem> appendProblem() {
         return appender.problem()
                 .map(why -> appender.isLogLost()
-                        ? why + ". If the control log is gone, the job cannot fail over, move or be saved. "
-                                + Standby.WAY_OUT
+                        ? KafkaProblem.CONTROL_LOG_LOST.of(
+                                log,
+                                why.text()
+                                        + ". If the control log is gone, the job cannot fail over, move or be saved. "
+                                        + Standby.WAY_OUT)
                         : why);
     }
 
@@ -145,28 +150,34 @@ public final class ControlLogWriter {
         return Duration.ofNanos(Math.max(latencyNanos, appender.stalledNanos()));
     }
 
-    private Optional<String> slowness() {
+    private Optional<Problem> slowness() {
         return isSlow()
-                ? Optional.of(
+                ? Optional.of(KafkaProblem.KAFKA_SLOW.of(
+                        log,
                         "has waited %d ms for Kafka to acknowledge a write to %s, so the job is slow and its status is late; look for a slow or distant broker"
-                                .formatted(latency().toMillis(), log))
+                                .formatted(latency().toMillis(), log)))
                 : Optional.empty();
     }
 
     /** The problem, if it keeps a decision from being durable. */
     public Optional<String> obstacle() {
-        return unsent.isEmpty() && !eventsInFlight ? Optional.empty() : appender.problem();
+        return unsent.isEmpty() && !eventsInFlight
+                ? Optional.empty()
+                : appender.problem().map(Problem::text);
     }
 
     /** What to tell somebody who cannot wait any longer for a decision to be durable. */
     public String delay() {
         return appendProblem()
                 .or(this::throttling)
+                .map(Problem::text)
                 .orElse("is waiting for Kafka, which is slow to acknowledge writes to " + log);
     }
 
-    private Optional<String> throttling() {
-        return ports.log().throttling().map(why -> "is throttled by Kafka: " + why);
+    private Optional<Problem> throttling() {
+        return ports.log()
+                .throttling()
+                .map(why -> KafkaProblem.KAFKA_THROTTLED.of("controller", "is throttled by Kafka: " + why));
     }
 
     private void showSignOfLife() {

@@ -11,6 +11,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -91,14 +93,15 @@ public final class Admissions {
         return waiting.keySet();
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return Stream.concat(storeVetting.problems().stream(), vetting.problems().stream())
                 .toList();
     }
 
     /** Why Kafka does not give workers what they need to join, if it does not. */
-    public Optional<String> obstacle() {
-        return obstacle.current();
+    public Optional<Problem> obstacle() {
+        return obstacle.current()
+                .map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(context.topics().journal(), why));
     }
 
     /** Whether workers have stopped arriving, so that one plan can take them all. */

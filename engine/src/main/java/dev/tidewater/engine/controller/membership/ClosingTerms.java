@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Reachability;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import java.util.HashMap;
 import java.util.List;
@@ -104,22 +105,23 @@ public final class ClosingTerms {
                 context.decisions().whenDurable(() -> closer.resume(resumptions));
             }
             problemOf(term)
+                    .map(Problem::text)
                     .filter(problem -> !problem.equals(logged.put(term, problem)))
                     .ifPresent(problem -> LOG.warn("{}", problem));
         });
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return closers.keySet().stream()
                 .flatMap(term -> problemOf(term).stream())
                 .toList();
     }
 
-    private Optional<String> problemOf(Term term) {
+    private Optional<Problem> problemOf(Term term) {
         return Optional.ofNullable(closers.get(term))
                 .flatMap(TermCloser::problem)
-                .map(why -> "the failover of " + idOf(term) + " is blocked, and its ranges are down: the controller "
-                        + why);
+                .map(why -> why.prefixed(
+                        "the failover of " + idOf(term) + " is blocked, and its ranges are down: the controller "));
     }
 
     private String idOf(Term term) {

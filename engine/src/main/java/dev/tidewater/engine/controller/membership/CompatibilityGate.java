@@ -8,6 +8,8 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.CodecPrint;
@@ -93,30 +95,36 @@ final class CompatibilityGate {
         return context.nanos() < waitingUntilNanos;
     }
 
-    List<String> problems() {
+    List<Problem> problems() {
         long shownNanos = TIMEOUTS_TO_SHOW_A_REFUSAL * context.failureTimeoutNanos();
         refusals.values().removeIf(refusal -> context.nanos() - refusal.nanos() > shownNanos);
-        List<String> problems = new ArrayList<>();
-        refusals.forEach((id, refusal) -> problems.add("worker " + id + " was refused: " + refusal.reason()));
+        List<Problem> problems = new ArrayList<>();
+        refusals.forEach((id, refusal) ->
+                problems.add(UpgradeProblem.CODE_REFUSED.of(id, "worker " + id + " was refused: " + refusal.reason())));
         unreadable.values().removeIf(failure -> context.nanos() - failure.nanos() > context.failureTimeoutNanos());
         unreadable.forEach(
                 (id, failure) -> problems.add(
-                        "worker " + id
-                                + " cannot join, since it cannot read the state that its code is to be tried on: "
-                                + failure.reason()
-                                + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint"));
+                        UpgradeProblem.STATE_SAMPLE_UNREADABLE.of(
+                                id,
+                                "worker " + id
+                                        + " cannot join, since it cannot read the state that its code is to be tried on: "
+                                        + failure.reason()
+                                        + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint")));
         lackingOutputs
                 .values()
                 .removeIf(lack ->
                         !isNew(lack.reason()) || context.nanos() - lack.nanos() > context.failureTimeoutNanos());
-        lackingOutputs.forEach(
-                (id, lack) -> problems.add(JobStatus.awaitsOutput(id) + " " + lack.reason() + "; create it"));
+        lackingOutputs.forEach((id, lack) -> problems.add(UpgradeProblem.NEW_OUTPUT_MISSING.of(
+                id,
+                "worker " + id + " has passed its checks, and waits for its output " + lack.reason() + "; create it")));
         state.members().stream()
                 .filter(member -> member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
                 .forEach(
                         member -> problems.add(
-                                member.id()
-                                        + " cannot read what newer code has written, so it is given no other worker's ranges; replace it"));
+                                UpgradeProblem.CODE_OUTDATED.of(
+                                        member.id(),
+                                        member.id()
+                                                + " cannot read what newer code has written, so it is given no other worker's ranges; replace it")));
         return problems;
     }
 

@@ -11,6 +11,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -101,16 +103,17 @@ public final class FailureDetector {
         sickWorkers.tick(alive);
     }
 
-    public List<String> problems() {
-        List<String> problems = new ArrayList<>(sickWorkers.problems());
+    public List<Problem> problems() {
+        List<Problem> problems = new ArrayList<>(sickWorkers.problems());
         // While decisions wait for the log, so do the answers of those whom they concern.
         if (unanswered > 0 && context.decisions().problem().isEmpty()) {
-            problems.addFirst(
+            problems.addFirst(WorkerProblem.WORKERS_UNREACHABLE.of(
+                    context.exchange().address(),
                     "%d of %d workers do not hear the leading controller at %s, though it hears them; check the network from it to their ports"
                             .formatted(
                                     unanswered,
                                     answered + unanswered,
-                                    context.exchange().address()));
+                                    context.exchange().address())));
         }
         return problems;
     }

@@ -9,6 +9,8 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -79,14 +81,16 @@ final class SickWorkers {
         }
     }
 
-    List<String> problems() {
+    List<Problem> problems() {
         if (!roster.isAnyFit()) {
             return List.of();
         }
         return state.members().stream()
                 .filter(member -> member.role() == Role.SPARE)
-                .flatMap(member ->
-                        faultOf(member.term()).map(why -> member.id() + " is given no ranges, since " + why).stream())
+                .flatMap(member -> faultOf(member.term())
+                        .map(why -> WorkerProblem.WORKER_SICK.of(
+                                member.id(), member.id() + " is given no ranges, since " + why))
+                        .stream())
                 .toList();
     }
 

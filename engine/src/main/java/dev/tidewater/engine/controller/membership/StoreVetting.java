@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.membership;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ final class StoreVetting {
     private static final Logger LOG = LoggerFactory.getLogger(StoreVetting.class);
     private static final int TIMEOUTS_TO_SHOW_A_REFUSAL = 4;
 
-    private record Refusal(String reason, long nanos) {}
+    private record Refusal(Problem reason, long nanos) {}
 
     /** The first challenge that the worker with some nonce may answer, and when it last asked. */
     private record Application(long serial, long nanos) {}
@@ -42,7 +43,7 @@ final class StoreVetting {
             return false;
         }
         String id = join.info().id();
-        Optional<String> problem = join.store().problem();
+        Optional<Problem> problem = join.store().problemOf(id);
         if (problem.isEmpty()) {
             refusals.remove(id);
         } else if (refusals.put(id, new Refusal(problem.get(), context.nanos())) == null) {
@@ -66,12 +67,12 @@ final class StoreVetting {
         return false;
     }
 
-    List<String> problems() {
+    List<Problem> problems() {
         long shownNanos = TIMEOUTS_TO_SHOW_A_REFUSAL * context.failureTimeoutNanos();
         refusals.values().removeIf(refusal -> context.nanos() - refusal.nanos() > shownNanos);
         applications.values().removeIf(application -> context.nanos() - application.nanos() > shownNanos);
-        List<String> problems = new ArrayList<>();
-        refusals.forEach((id, refusal) -> problems.add("worker " + id + " cannot join: " + refusal.reason()));
+        List<Problem> problems = new ArrayList<>();
+        refusals.forEach((id, refusal) -> problems.add(refusal.reason().prefixed("worker " + id + " cannot join: ")));
         return problems;
     }
 

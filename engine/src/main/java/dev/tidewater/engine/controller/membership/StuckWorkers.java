@@ -4,6 +4,9 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,29 +51,36 @@ public final class StuckWorkers {
                 .flatMap(report -> report.site().stream());
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return fresh().values().stream().map(heard -> describe(heard.report())).toList();
     }
 
-    private String describe(Message.Stuck report) {
+    private Problem describe(Message.Stuck report) {
         String id = report.worker();
         if (report.site().isEmpty()) {
-            return id + " is stuck at " + report.frame() + ". Its log has the stack; restart it if this goes on";
+            return WorkerProblem.WORKER_STUCK.of(
+                    id, id + " is stuck at " + report.frame() + ". Its log has the stack; restart it if this goes on");
         }
         CallSite site = report.site().get();
         if (isOutOfDate(report)) {
-            return id + " is stuck in the job's code at " + report.frame() + ", on a record of " + site.partition()
-                    + " from before that was reset. Restart " + id;
+            return WorkerProblem.WORKER_STUCK.of(
+                    id,
+                    id + " is stuck in the job's code at " + report.frame() + ", on a record of " + site.partition()
+                            + " from before that was reset. Restart " + id);
         }
+        String stuck = id + " is stuck in the job's code on " + site + ", at " + report.frame() + ". ";
         if (site.isView()) {
-            return id + " is stuck in the job's code on " + site + ", at " + report.frame()
-                    + ". If that outlasts call-timeout, " + id + " exits and reads of that key are declined";
+            return CallProblem.CALL_SLOW.of(
+                    id, stuck + "If that outlasts call-timeout, " + id + " exits and reads of that key are declined");
         }
-        String wayOut = context.state().remedies().hasSkipped(site)
-                ? "That has been skipped, so restart " + id + ", or wait until it exits after call-timeout"
-                : "If the call outlasts call-timeout, " + id
-                        + " exits and only that range is blocked. To go on without it: " + site.skipCommand();
-        return id + " is stuck in the job's code on " + site + ", at " + report.frame() + ". " + wayOut;
+        if (context.state().remedies().hasSkipped(site)) {
+            return WorkerProblem.WORKER_STUCK.of(
+                    id,
+                    stuck + "That has been skipped, so restart " + id + ", or wait until it exits after call-timeout");
+        }
+        String wayOut = "If the call outlasts call-timeout, " + id
+                + " exits and only that range is blocked. To go on without it: " + site.skipCommand();
+        return CallProblem.CALL_SLOW.of(id, stuck + wayOut).withRemedy(site.skipCommand());
     }
 
     private boolean isOutOfDate(Message.Stuck report) {

@@ -26,6 +26,8 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
@@ -130,23 +132,32 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     /** Why it is not getting on, if it is not. */
-    Optional<String> problem() {
+    Optional<Problem> problem() {
         return fencing.problem()
                 .map(why -> "cannot write a fence to " + journal + ": " + why)
                 .or(() -> readProblem)
+                .map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(journal, why))
                 .or(publisher::problem)
                 .or(finisher::problem)
-                .or(tail::describeWait)
+                .or(this::uncheckedTail)
+                .or(this::lostCheckpoint);
+    }
+
+    private Optional<Problem> uncheckedTail() {
+        return tail.describeWait()
                 .or(() -> tail.findAwaited()
                         .map(output -> "waits for " + output + " to tell whether " + journal
                                 + " lost commits when its leader changed. It goes on by itself once the outputs answer."
                                 + " To risk repeated results instead, run 'tidewater accept-loss'"))
-                .or(
-                        () -> endOffset
-                                .flatMap(_ -> findLostRange())
-                                .map(
-                                        tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
-                                                + ", which has lost its tail. Delete that topic, and see 'tidewater status' for the ways on"));
+                .map(why -> KafkaProblem.JOURNAL_TAIL_UNCHECKED.of(journal, why).withRemedy(Problem.ACCEPT_LOSS));
+    }
+
+    private Optional<Problem> lostCheckpoint() {
+        return endOffset
+                .flatMap(_ -> findLostRange())
+                .map(tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
+                        + ", which has lost its tail. Delete that topic, and see 'tidewater status' for the ways on")
+                .map(why -> KafkaProblem.JOURNAL_CHECKPOINT_LOST.of(journal, why));
     }
 
     /** A partition that it has been waiting for, whatever the cause. */

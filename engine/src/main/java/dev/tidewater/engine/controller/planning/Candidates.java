@@ -7,6 +7,8 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.Comparator;
@@ -55,13 +57,14 @@ final class Candidates {
     }
 
     /** Says so if a spare is kept idle because it {@linkplain #needsASecond needs a second}. */
-    Optional<String> heldBack() {
+    Optional<Problem> heldBack() {
         return withRole(Role.SPARE)
                 .filter(member -> roster.isAlive(member.term()) && !state.isOutdated(member) && needsASecond(member))
                 .findFirst()
-                .map(member ->
+                .map(member -> UpgradeProblem.NEW_CODE_NEEDED.of(
+                        member.id(),
                         member.id() + " is given no ranges, since no other worker could read what it would write,"
-                                + " and take over if it died; start a second with the new code");
+                                + " and take over if it died; start a second with the new code"));
     }
 
     /**

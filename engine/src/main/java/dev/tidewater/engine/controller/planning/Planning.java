@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,7 +59,7 @@ public final class Planning {
         return plans.preview(command);
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return plans.candidates().heldBack().stream().toList();
     }
 

@@ -14,6 +14,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -128,7 +129,8 @@ final class Proposer {
         List<Term> workers = candidates.fill(active, active.size() + 1, List.of(Role.SPARE)).stream()
                 .filter(term -> !term.equals(drained))
                 .toList();
-        Optional<String> heldBack = candidates.heldBack().filter(_ -> workers.size() < active.size());
+        Optional<String> heldBack =
+                candidates.heldBack().map(Problem::text).filter(_ -> workers.size() < active.size());
         if (heldBack.isPresent()) {
             return new Proposal.Impossible(heldBack.get());
         }

@@ -12,6 +12,8 @@ import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.LastCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,18 +80,24 @@ public final class HungCalls {
     }
 
     /** A range says itself that it is blocked, so these are only for views, for partitions with a range that no worker speaks for, and for those that wait before a record's time. */
-    public List<String> problems() {
-        Stream<String> views = state.hungCalls().stream()
+    public List<Problem> problems() {
+        Stream<Problem> views = state.hungCalls().stream()
                 .filter(call -> call.site().isView())
-                .map(call -> whatIsDeclinedFor(call) + " are declined, since " + call.explain());
-        Stream<String> others = state.hungCalls().stream()
+                .map(call -> CallProblem.VIEW_HUNG
+                        .of(call.site().partition(), whatIsDeclinedFor(call) + " are declined, since " + call.explain())
+                        .withRemedy(call.site().retryCommand()));
+        Stream<Problem> others = state.hungCalls().stream()
                 .filter(call -> !call.site().isView() && !call.ahead() && !call.lifted())
                 .filter(call -> !state.remedies().isSkipping(call.site()))
                 .filter(call -> (call.isPause() && call.inTimestamp())
                         || sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
                 .filter(call -> !inquiries.isOpen(call.site()))
-                .map(call ->
-                        call.explain() + ". To go on without it: " + call.site().skipCommand());
+                .map(call -> CallProblem.CALL_HUNG
+                        .of(
+                                call.site().partition(),
+                                call.explain() + ". To go on without it: "
+                                        + call.site().skipCommand())
+                        .withRemedy(call.site().skipCommand()));
         return Stream.of(inquiries.problems(), others, views)
                 .flatMap(some -> some)
                 .distinct()

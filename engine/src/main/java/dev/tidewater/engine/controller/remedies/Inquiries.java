@@ -8,6 +8,8 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.UnreadTime;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -69,29 +71,41 @@ final class Inquiries {
         return isOpen(site) && sites.isPassedByAny(site);
     }
 
-    Stream<String> problems() {
+    Stream<Problem> problems() {
         return Stream.concat(
-                open().map(call -> call.explain() + ". " + whoWaitsAt(call.site())),
+                open().map(this::whoWaitsAt),
                 awaitingCopy()
-                        .map(call -> "every range of its partition waits before " + call.site()
-                                + " until the store has the decision that it gives no time. That takes a store that answers, and the end of"
-                                + " any move or savepoint. To go on without the record: "
-                                + call.site().skipCommand() + " --force"));
+                        .map(call -> problemAt(
+                                call.site(),
+                                "every range of its partition waits before " + call.site()
+                                        + " until the store has the decision that it gives no time. That takes a store that answers, and the end of"
+                                        + " any move or savepoint. To go on without the record: ",
+                                true)));
     }
 
-    private String whoWaitsAt(CallSite site) {
-        String who = "Every range of that partition that has yet to read this record's time waits before it";
-        String force = "To go on without it, although ranges may then differ on which events are late: "
-                + site.skipCommand() + " --force";
+    /** The text ends with the command that skips the record. */
+    private static Problem problemAt(CallSite site, String words, boolean force) {
+        String command = site.skipCommand() + (force ? " --force" : "");
+        return CallProblem.TIMESTAMP_HUNG.of(site.partition(), words + command).withRemedy(command);
+    }
+
+    private Problem whoWaitsAt(HungCall call) {
+        CallSite site = call.site();
+        String who = call.explain()
+                + ". Every range of that partition that has yet to read this record's time waits before it";
+        String force = "To go on without it, although ranges may then differ on which events are late: ";
         if (needsTime(site)) {
-            return who + ", since another has gone by that time. " + force;
+            return problemAt(site, who + ", since another has gone by that time. " + force, true);
         }
         if (!hasRoom()) {
-            return who + ", until the job is past some of the " + MOST_TIMELESS + " that have hung like it. " + force;
+            return problemAt(
+                    site,
+                    who + ", until the job is past some of the " + MOST_TIMELESS + " that have hung like it. " + force,
+                    true);
         }
         return state.remedies().isSkipping(site)
-                ? who + ", until all have said that they have not read it. " + force
-                : who + ". To go on without it: " + site.skipCommand();
+                ? problemAt(site, who + ", until all have said that they have not read it. " + force, true)
+                : problemAt(site, who + ". To go on without it: ", false);
     }
 
     private Stream<HungCall> open() {

@@ -11,6 +11,8 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,10 +53,12 @@ public final class JournalReplacer {
                 .anyMatch(applied -> applied.remedy() instanceof Remedy.ReplaceJournal);
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return isUnderWay()
-                ? List.of("the job's lost journal is being replaced; do not stop any worker. "
-                        + obstacle().orElse(""))
+                ? List.of(KafkaProblem.JOURNAL_REPLACING.of(
+                        context.topics().journal(),
+                        "the job's lost journal is being replaced; do not stop any worker. "
+                                + obstacle().orElse("")))
                 : watch.problems();
     }
 

@@ -14,6 +14,9 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,29 +99,37 @@ public final class LostTails implements TruncationMonitor.Holder {
         context.decisions().decide(new ControlEvent.ReceiptSuperseded(receipt, renewed));
     }
 
-    public List<String> problems() {
-        Stream<String> wait = earlier.findAwaited().stream()
-                .map(partition ->
-                        "no worker is admitted or replaced until the controller has checked what an earlier build had"
-                                + " published, and it waits for " + partition
-                                + ". It goes on by itself once that answers."
-                                + " To risk a loss of results that is not reported instead, run " + COMMAND);
+    public List<Problem> problems() {
+        Stream<Problem> wait = earlier.findAwaited().stream()
+                .map(partition -> OutputProblem.OUTPUT_UNAVAILABLE
+                        .of(
+                                partition,
+                                "no worker is admitted or replaced until the controller has checked what an earlier build had"
+                                        + " published, and it waits for " + partition
+                                        + ". It goes on by itself once that answers."
+                                        + " To risk a loss of results that is not reported instead, run " + COMMAND)
+                        .withRemedy(Problem.ACCEPT_LOSS));
         return Stream.concat(wait, describeLosses().stream()).toList();
     }
 
-    private List<String> describeLosses() {
+    private List<Problem> describeLosses() {
         return Stream.concat(
                         tails().lostCommits().stream()
-                                .map(loss -> describe(loss)
-                                        + (context.state().hasEnded(loss.term())
-                                                ? ". Those results have been published again. To clear this, run "
-                                                        + COMMAND
-                                                : ". Its ranges are down, since their next owners would publish those results again."
-                                                        + " To go on all the same, run " + COMMAND)),
+                                .map(loss -> KafkaProblem.JOURNAL_TAIL_LOST.of(
+                                        loss.worker(),
+                                        describe(loss)
+                                                + (context.state().hasEnded(loss.term())
+                                                        ? ". Those results have been published again. To clear this, run "
+                                                                + COMMAND
+                                                        : ". Its ranges are down, since their next owners would publish those results again."
+                                                                + " To go on all the same, run " + COMMAND))),
                         describeOutputs().stream()
-                                .map(loss -> loss
-                                        + ". Only a job that starts from an earlier savepoint can write them again."
-                                        + " To clear this, run " + COMMAND))
+                                .map(loss -> OutputProblem.OUTPUT_TAIL_LOST.of(
+                                        tails().lostOutputs().getFirst().partition(),
+                                        loss
+                                                + ". Only a job that starts from an earlier savepoint can write them again."
+                                                + " To clear this, run " + COMMAND)))
+                .map(problem -> problem.withRemedy(Problem.ACCEPT_LOSS))
                 .toList();
     }
 

@@ -5,6 +5,8 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.journal.output.DuplicateMonitor;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -59,11 +61,14 @@ public final class RepeatedResults implements DuplicateMonitor.Holder {
         }
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return describe().stream()
                 .map(what -> "results were " + what
                         + ", since the partition was emptied or created again while a copy was on its way."
                         + " Have its readers discard those records. To clear this, run 'tidewater accept-loss'")
+                .map(text -> OutputProblem.RESULTS_REPEATED
+                        .of(context.state().repeats().found().getFirst().partition(), text)
+                        .withRemedy(Problem.ACCEPT_LOSS))
                 .toList();
     }
 

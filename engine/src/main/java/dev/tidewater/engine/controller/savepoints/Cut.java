@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,7 +172,7 @@ final class Cut {
         Optional<String> cause = roster.reportOf(owner)
                 .filter(_ -> roster.isResponsive(owner))
                 .flatMap(report -> Stream.concat(
-                                report.problems().stream().map(problem -> "it " + problem),
+                                report.problems().stream().map(problem -> "it " + problem.text()),
                                 report.ranges().stream().flatMap(range -> shortfallOf(range, reaches).stream()))
                         .findFirst());
         return id + " gave no checkpoints: " + cause.orElse(failure);
@@ -183,6 +184,7 @@ final class Cut {
             return Optional.empty();
         }
         return range.problem()
+                .map(Problem::text)
                 .or(() -> range.waitsFor().map(wait -> "it waits for " + wait.words()))
                 .map(why -> range.range() + " is behind (" + why + ")");
     }

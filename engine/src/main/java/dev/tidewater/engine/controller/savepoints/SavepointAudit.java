@@ -4,6 +4,8 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -20,7 +22,7 @@ final class SavepointAudit {
     private static final int COLLECTIONS_PER_LOOK = 60;
 
     /** @param present the job's savepoints that are in the store, or have gone from it without having been deleted */
-    private record Findings(List<String> problems, Set<SavepointId> present, List<SstFile> runs) {}
+    private record Findings(List<Problem> problems, Set<SavepointId> present, List<SstFile> runs) {}
 
     private final LeaderContext context;
     private final StoreGuard guard;
@@ -48,7 +50,7 @@ final class SavepointAudit {
         });
     }
 
-    List<String> problems() {
+    List<Problem> problems() {
         return last.problems();
     }
 
@@ -85,17 +87,25 @@ final class SavepointAudit {
             } else {
                 found.problems()
                         .add(
-                                entry.problem()
-                                        + ", so no job can start from it. Restore it from a backup, or take another and delete it");
+                                StoreProblem.SAVEPOINT_LOST.of(
+                                        entry.id(),
+                                        entry.problem()
+                                                + ", so no job can start from it. Restore it from a backup, or take another and delete it"));
             }
         }
         for (SavepointId id : expected) {
             if (!found.present().contains(id) && !catalog.isMarkedForDeletion(id) && !catalog.wasDeleted(id)) {
                 found.present().add(id);
                 found.problems()
-                        .add("savepoint " + id + " has gone from the store, although 'savepoint delete' was not run."
-                                + " Check who else deletes there, such as a lifecycle rule. Restore it from a backup,"
-                                + " or take another and run 'tidewater savepoint delete " + id + " --force'");
+                        .add(StoreProblem.SAVEPOINT_LOST
+                                .of(
+                                        id,
+                                        "savepoint " + id
+                                                + " has gone from the store, although 'savepoint delete' was not run."
+                                                + " Check who else deletes there, such as a lifecycle rule. Restore it from a backup,"
+                                                + " or take another and run 'tidewater savepoint delete " + id
+                                                + " --force'")
+                                .withRemedy("tidewater savepoint delete " + id + " --force"));
             }
         }
         // What another store lacks says nothing about a savepoint.

@@ -18,6 +18,8 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.protocol.problem.JobProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
@@ -93,22 +95,26 @@ public final class SavepointTaker {
         afterAttempt = action;
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return Stream.concat(describeStop().stream(), audit.problems().stream()).toList();
     }
 
-    private Optional<String> describeStop() {
+    private Optional<Problem> describeStop() {
         return state.stop().filter(stop -> stop.stages() > 0).map(this::describe);
     }
 
-    private String describe(Stop stop) {
+    private Problem describe(Stop stop) {
         SavepointId id = stop.savepoint();
         if (state.savingUnderWay(id).isPresent()) {
-            return "the job is being stopped at savepoint " + id
-                    + ". It goes on again if that fails or is deleted before it is complete";
+            return JobProblem.JOB_STOPPING.of(
+                    id,
+                    "the job is being stopped at savepoint " + id
+                            + ". It goes on again if that fails or is deleted before it is complete");
         }
-        return "the job has stopped for good at savepoint " + id + ". Start a new job with --from-savepoint " + id
-                + ". If that savepoint is gone, take another, without --stop";
+        return JobProblem.JOB_STOPPED.of(
+                id,
+                "the job has stopped for good at savepoint " + id + ". Start a new job with --from-savepoint " + id
+                        + ". If that savepoint is gone, take another, without --stop");
     }
 
     private Optional<String> begin(SavepointId id, String label, boolean stop) {
@@ -129,7 +135,7 @@ public final class SavepointTaker {
         }
         if (stop) {
             if (describeStop().isPresent()) {
-                return describeStop();
+                return describeStop().map(Problem::text);
             }
             // First, so that no leader finds the savepoint without it. A stop of no stages does nothing by itself.
             context.decisions().decide(new ControlEvent.StopChanged(new Stop(id, 0, false)));

@@ -6,6 +6,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.Collection;
 
@@ -31,7 +33,7 @@ final class OutputSizes {
         });
     }
 
-    Collection<String> problems() {
+    Collection<Problem> problems() {
         return context.state().layout().outputs().stream()
                 .filter(JobTopology.Topic::hasGrown)
                 .map(OutputSizes::describe)
@@ -70,11 +72,12 @@ final class OutputSizes {
         return context.state().layout().findOutput(topic).orElseThrow();
     }
 
-    private static String describe(JobTopology.Topic output) {
-        return "output " + output.name() + " now has " + output.grownTo() + " partitions instead of "
+    private static Problem describe(JobTopology.Topic output) {
+        String command = "tidewater resume-output --topic " + output.name() + " --adopt-partitions";
+        String text = "output " + output.name() + " now has " + output.grownTo() + " partitions instead of "
                 + output.partitions()
                 + ", which moves some keys, so workers that write results to it process nothing."
-                + " Let its consumers catch up, and then run 'tidewater resume-output --topic " + output.name()
-                + " --adopt-partitions'";
+                + " Let its consumers catch up, and then run '" + command + "'";
+        return OutputProblem.OUTPUT_GREW.of(output.name(), text).withRemedy(command);
     }
 }

@@ -4,6 +4,9 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -25,8 +28,8 @@ final class SettingsWatch {
 
     private final Ports ports;
     private final Topics topics;
-    private final Map<String, String> problems = new TreeMap<>();
-    private final Map<String, String> laxInputs = new TreeMap<>();
+    private final Map<String, Problem> problems = new TreeMap<>();
+    private final Map<String, Problem> laxInputs = new TreeMap<>();
 
     SettingsWatch(Ports ports, Topics topics) {
         this.ports = ports;
@@ -39,7 +42,7 @@ final class SettingsWatch {
                 .forEach(this::check);
     }
 
-    Collection<String> problems() {
+    Collection<Problem> problems() {
         return Stream.concat(problems.values().stream(), laxInputs.values().stream())
                 .toList();
     }
@@ -61,7 +64,9 @@ final class SettingsWatch {
     void watchStamps(String input, Duration mostAhead) {
         ports.log().checkFutureStamps(input, mostAhead, result -> {
             if (result instanceof Result.Ok<Optional<String>>(Optional<String> objection)) {
-                objection.ifPresentOrElse(text -> laxInputs.put(input, text), () -> laxInputs.remove(input));
+                objection.ifPresentOrElse(
+                        text -> laxInputs.put(input, TimeProblem.FUTURE_TIMESTAMPS_ALLOWED.of(input, text)),
+                        () -> laxInputs.remove(input));
             }
             ports.loop().schedule(INTERVAL, () -> watchStamps(input, mostAhead));
         });
@@ -72,7 +77,7 @@ final class SettingsWatch {
             problems.remove(topic);
             return;
         }
-        String problem = Topics.unsafe(topic, corrections);
+        Problem problem = KafkaProblem.TOPIC_SETTINGS_UNSAFE.of(topic, Topics.unsafe(topic, corrections));
         if (use == TopicUse.EXTERNAL || !problem.equals(problems.put(topic, problem))) {
             LOG.warn("The settings are unsafe: {}", problem);
         }

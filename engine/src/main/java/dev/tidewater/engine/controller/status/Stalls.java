@@ -2,9 +2,12 @@ package dev.tidewater.engine.controller.status;
 
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.JobProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -25,14 +28,15 @@ final class Stalls {
         }
     }
 
-    List<String> problems() {
+    List<Problem> problems() {
         return names.entrySet().stream()
-                .map(stall ->
-                        subject(stall.getValue()) + " for " + stall.getKey().words())
+                .map(stall -> JobProblem.RANGES_STALLED.of(
+                        stall.getKey().name().toLowerCase(Locale.ROOT),
+                        whoWaits(stall.getValue()) + " for " + stall.getKey().words()))
                 .toList();
     }
 
-    private static String subject(List<String> ranges) {
+    private static String whoWaits(List<String> ranges) {
         if (ranges.size() == 1) {
             return ranges.getFirst() + " is stalled. It waits";
         }

@@ -28,6 +28,11 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.JobProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
+import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,7 +63,7 @@ public final class StatusBuilder {
     private final Trends trends;
     private final SettingsWatch topicSettings;
     private final OutputSizes outputSizes;
-    private final Supplier<List<String>> causes;
+    private final Supplier<List<Problem>> causes;
     private long plannedNanos;
 
     /** @param causes gives the problems that explain others, and so come first */
@@ -69,7 +74,7 @@ public final class StatusBuilder {
             ClosingTerms closingTerms,
             StuckWorkers stuck,
             Planning planning,
-            Supplier<List<String>> causes) {
+            Supplier<List<Problem>> causes) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -228,10 +233,10 @@ public final class StatusBuilder {
     }
 
     /** Causes come first, and then what follows from them. */
-    private List<String> problems(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
-        List<String> problems = new ArrayList<>(causes.get());
-        context.decisions().problem().ifPresent(why -> problems.add("the controller " + why));
-        List<String> obstacles = obstaclesToNewWorkers(workers, unowned);
+    private List<Problem> problems(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
+        List<Problem> problems = new ArrayList<>(causes.get());
+        context.decisions().problem().ifPresent(why -> problems.add(why.prefixed("the controller ")));
+        List<Problem> obstacles = obstaclesToNewWorkers(workers, unowned);
         problems.addAll(obstacles);
         if (obstacles.isEmpty()) {
             shortage(workers).ifPresent(problems::add);
@@ -240,7 +245,9 @@ public final class StatusBuilder {
                 && !state.members().isEmpty()
                 && state.members().stream().allMatch(state::isOutdated)) {
             problems.add(
-                    "the failover waits for a worker with the newest code, since none that is here can read what that code wrote; start one");
+                    UpgradeProblem.NEW_CODE_NEEDED.of(
+                            context.topics().job(),
+                            "the failover waits for a worker with the newest code, since none that is here can read what that code wrote; start one"));
         }
         problems.addAll(admissions.problems());
         mixedBuilds().ifPresent(problems::add);
@@ -256,13 +263,15 @@ public final class StatusBuilder {
         unowned.forEach(range -> stalls.add(range, Optional.empty()));
         problems.addAll(stalls.problems());
         if (problems.isEmpty() && rangesOf(workers, unowned).anyMatch(ranges::isUnproven)) {
-            problems.add("the controller has just taken over, and has yet to see every range make progress");
+            problems.add(JobProblem.CONTROLLER_TAKING_OVER.of(
+                    context.topics().job(),
+                    "the controller has just taken over, and has yet to see every range make progress"));
         }
         return problems;
     }
 
     /** The job takes other code or other parameters for an upgrade, but one that makes no progress may be a mistake. */
-    private Optional<String> mixedBuilds() {
+    private Optional<Problem> mixedBuilds() {
         Map<String, String> oneOfEach = new TreeMap<>();
         state.members().stream()
                 .filter(member -> member.role() == Role.ACTIVE)
@@ -270,27 +279,33 @@ public final class StatusBuilder {
         return oneOfEach.size() < 2 || context.nanos() - plannedNanos < LONGEST_PAUSE_OF_AN_UPGRADE.toNanos()
                 ? Optional.empty()
                 : Optional.of(
-                        String.join(" and ", oneOfEach.values())
-                                + " run different code or parameters, so keys may get different results; finish the upgrade, or replace the workers that are wrong");
+                        UpgradeProblem.MIXED_BUILDS.of(
+                                context.topics().job(),
+                                String.join(" and ", oneOfEach.values())
+                                        + " run different code or parameters, so keys may get different results; finish the upgrade, or replace the workers that are wrong"));
     }
 
     /** While there is any, more workers would only wait, or meet the same fate. */
-    private List<String> obstaclesToNewWorkers(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
-        List<String> obstacles = new ArrayList<>(closingTerms.problems());
+    private List<Problem> obstaclesToNewWorkers(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
+        List<Problem> obstacles = new ArrayList<>(closingTerms.problems());
         obstacles.addAll(stuck.problems());
-        admissions.obstacle().ifPresent(why -> obstacles.add("the controller " + why));
+        admissions.obstacle().ifPresent(why -> obstacles.add(why.prefixed("the controller ")));
         if (obstacles.isEmpty()) {
             rangesOf(workers, unowned)
                     .filter(range -> range.lag() > 0 && ranges.ownersLost(range) >= OWNERS_LOST_TO_A_RECORD)
-                    .forEach(range -> obstacles.add(range.range() + placeOf(range.range())
-                            + " has lost one owner after another at offset " + range.offset()
-                            + ". If their logs show that a record from there on kills them, mend the job or use"
-                            + " 'tidewater skip-record --force'"));
+                    .forEach(range -> obstacles.add(CallProblem.RECORD_KILLS_WORKERS
+                            .of(
+                                    range.range(),
+                                    range.range() + placeOf(range.range())
+                                            + " has lost one owner after another at offset " + range.offset()
+                                            + ". If their logs show that a record from there on kills them, mend the job or use"
+                                            + " 'tidewater skip-record --force'")
+                            .withRemedy("tidewater skip-record --force")));
         }
         return obstacles;
     }
 
-    private Optional<String> shortage(List<JobStatus.Worker> workers) {
+    private Optional<Problem> shortage(List<JobStatus.Worker> workers) {
         int wanted = state.plan().wantedWorkers();
         long active = count(workers, Role.ACTIVE);
         if (active >= wanted) {
@@ -300,8 +315,9 @@ public final class StatusBuilder {
                 .filter(worker -> worker.role() == Role.FAILED
                         && admissions.waitingIds().contains(worker.info().id()))
                 .count();
+        boolean areTooFew = active + count(workers, Role.SPARE) + returning < wanted;
         String advice;
-        if (active + count(workers, Role.SPARE) + returning < wanted) {
+        if (areTooFew) {
             advice = "start more";
         } else if (returning > 0) {
             advice = "the rest join again when their failover has ended";
@@ -313,29 +329,32 @@ public final class StatusBuilder {
                     ? "spares take their share when the state that is on its way has landed"
                     : "the rest are warming up";
         }
-        return Optional.of(wanted + " workers are wanted and " + active + " are at work; " + advice);
+        WorkerProblem code = areTooFew ? WorkerProblem.WORKERS_MISSING : WorkerProblem.WORKERS_NOT_READY;
+        return Optional.of(code.of(
+                context.topics().job(), wanted + " workers are wanted and " + active + " are at work; " + advice));
     }
 
     private boolean isWarmSpare(JobStatus.Worker worker) {
         return worker.role() == Role.SPARE && roster.stanceOf(worker.term()) == Readiness.WARM;
     }
 
-    private void addProblemsOf(JobStatus.Worker worker, List<String> problems) {
+    private void addProblemsOf(JobStatus.Worker worker, List<Problem> problems) {
         String id = worker.info().id();
         Term term = worker.term();
         if (roster.isResponsive(term) && admissions.waitingIds().contains(id)) {
-            problems.add("a worker called " + id + " cannot join while another has that id");
+            problems.add(WorkerProblem.WORKER_ID_TAKEN.of(
+                    id, "a worker called " + id + " cannot join while another has that id"));
         }
         if (worker.role() != Role.LEAVING && roster.isAlive(term) && roster.isSilent(term) && !stuck.isStuck(id)) {
-            problems.add(id + " has gone silent");
+            problems.add(WorkerProblem.WORKER_SILENT.of(id, id + " has gone silent"));
         }
         roster.reportOf(term)
                 .filter(_ -> roster.isResponsive(term))
-                .ifPresent(report -> report.problems().forEach(problem -> problems.add(id + " " + problem)));
+                .ifPresent(report -> report.problems().forEach(problem -> problems.add(problem.prefixed(id + " "))));
         for (RangeStatus range : worker.ranges()) {
             range.problem()
-                    .ifPresent(problem ->
-                            problems.add(range.range() + " on " + id + placeOf(range.range()) + ": " + problem));
+                    .ifPresent(problem -> problems.add(
+                            problem.prefixed(range.range() + " on " + id + placeOf(range.range()) + ": ")));
         }
     }
 

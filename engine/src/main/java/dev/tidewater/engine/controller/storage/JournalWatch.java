@@ -12,6 +12,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.time.Duration;
 import java.util.HashMap;
@@ -110,20 +112,27 @@ public final class JournalWatch {
                         + " was only in the lost journal, since its worker had stopped. To go on, " + GO_BACK);
     }
 
-    public List<String> problems() {
-        return loss().map(what -> what + ", so the job is blocked. " + wayOut()).or(this::findTrim).stream()
+    public List<Problem> problems() {
+        return loss().map(what -> wayOut().prefixed(what + ", so the job is blocked. ")).or(this::findTrim).stream()
                 .toList();
     }
 
-    private String wayOut() {
+    private Problem wayOut() {
         return findLostOwner()
                 .map(member -> "The latest state of " + member.id()
                         + " was only there and in that worker, which has not been heard from. If it is gone, "
                         + GO_BACK)
                 .or(() -> describeLeftInTheJournal().map(what -> "The " + what))
-                .orElse("Do not stop any worker, since they still have all the state. "
-                        + (successor().isEmpty() ? "Create the topic again, and run" : "Run")
-                        + " 'tidewater replace-journal'");
+                .map(text -> KafkaProblem.JOURNAL_LOST_WITH_WORKER
+                        .of(topic, text)
+                        .withRemedy("tidewater replace-journal --go-back"))
+                .orElseGet(() -> KafkaProblem.JOURNAL_LOST
+                        .of(
+                                topic,
+                                "Do not stop any worker, since they still have all the state. "
+                                        + (successor().isEmpty() ? "Create the topic again, and run" : "Run")
+                                        + " 'tidewater replace-journal'")
+                        .withRemedy("tidewater replace-journal"));
     }
 
     private void watchTopic() {
@@ -163,7 +172,7 @@ public final class JournalWatch {
         context.ports().loop().schedule(context.settings().collectionInterval(), this::watchStarts);
     }
 
-    private Optional<String> findTrim() {
+    private Optional<Problem> findTrim() {
         return needs().entrySet().stream()
                 .filter(need -> starts.getOrDefault(need.getKey(), 0L) > need.getValue())
                 .findFirst()
@@ -171,7 +180,9 @@ public final class JournalWatch {
                         "something other than the job has trimmed its journal: " + need.getKey() + " starts at offset "
                                 + starts.get(need.getKey()) + ", but the job needs it from " + need.getValue()
                                 + ". The topic must have no retention limit. Do not stop any worker, since their next snapshots mend this."
-                                + " If it lasts, the worker that wrote those records is gone: " + GO_BACK);
+                                + " If it lasts, the worker that wrote those records is gone: " + GO_BACK)
+                .map(text ->
+                        KafkaProblem.JOURNAL_TRIMMED.of(topic, text).withRemedy("tidewater replace-journal --go-back"));
     }
 
     /** The first offset that a failover or a new owner would read of each partition. */

@@ -16,6 +16,8 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.ScrubStatus;
 import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
@@ -162,41 +164,34 @@ public final class StoreAudit {
         }
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         String location = context.ports().store().location();
-        List<String> problems = new ArrayList<>();
+        List<Problem> problems = new ArrayList<>();
         StoreCheck own = guard.check();
         if (own.wrong()) {
-            problems.add(
-                    "the leading controller collects no garbage and completes no savepoint: "
-                            + own.problem().orElseThrow()
-                            + ". If it was emptied or restored from a backup, and the job is to go on with it, run 'tidewater accept-store'");
+            String text = "the leading controller collects no garbage and completes no savepoint: "
+                    + own.problem().orElseThrow()
+                    + ". If it was emptied or restored from a backup, and the job is to go on with it, run 'tidewater accept-store'";
+            problems.add(StoreProblem.STORE_WRONG.of("controller", text).withRemedy("tidewater accept-store"));
         } else {
             own.problem()
                     .or(() -> listingFailure.map(why -> "the store " + location + " cannot be listed: " + why))
                     .or(() -> markers.failure()
                             .filter(_ -> losses.isEmpty())
                             .map(why -> "the store " + location + " takes no writes: " + why))
-                    .ifPresent(why -> problems.add("on the leading controller, " + why));
+                    .ifPresent(why -> problems.add(
+                            StoreProblem.STORE_UNAVAILABLE.of("controller", "on the leading controller, " + why)));
             describeLosses().ifPresent(problems::add);
             describeDispute().ifPresent(problems::add);
             describeDamage().ifPresent(problems::add);
         }
-        Map<String, List<String>> workersByProblem = new TreeMap<>();
-        for (Member member : state.members()) {
-            roster.reportOf(member.term())
-                    .filter(_ -> roster.isAlive(member.term()))
-                    .flatMap(report -> report.store().problem())
-                    .ifPresent(why -> workersByProblem
-                            .computeIfAbsent(why, _ -> new ArrayList<>())
-                            .add(member.id()));
-        }
-        workersByProblem.forEach((why, ids) -> problems.add("on " + ids.getFirst()
-                + (ids.size() == 1 ? "" : " and " + (ids.size() - 1) + " more") + ", " + why
-                + ". A worker that cannot save snapshots stops when it has journaled twice snapshot-journal-bytes"));
+        problems.addAll(problemsOfWorkers());
         if (problems.isEmpty() && wrongReports > wrongReportsAudited) {
-            problems.add("a worker has had the wrong store, and " + location
-                    + " has yet to be checked for files that went astray. Keep the workers' disks until it has been");
+            problems.add(
+                    StoreProblem.STORE_UNCHECKED.of(
+                            location,
+                            "a worker has had the wrong store, and " + location
+                                    + " has yet to be checked for files that went astray. Keep the workers' disks until it has been"));
         }
         return problems;
     }
@@ -220,19 +215,41 @@ public final class StoreAudit {
                 state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !watched.contains(tenure.epoch())));
     }
 
-    private Optional<String> describeDamage() {
+    /** Workers that say the same share one line, whose subject is the first of them. */
+    private List<Problem> problemsOfWorkers() {
+        Map<String, List<Problem>> byText = new TreeMap<>();
+        for (Member member : state.members()) {
+            roster.reportOf(member.term())
+                    .filter(_ -> roster.isAlive(member.term()))
+                    .flatMap(report -> report.store().problemOf(member.id()))
+                    .ifPresent(problem -> byText.computeIfAbsent(problem.text(), _ -> new ArrayList<>())
+                            .add(problem));
+        }
+        return byText.values().stream().map(StoreAudit::asOne).toList();
+    }
+
+    private static Problem asOne(List<Problem> alike) {
+        Problem first = alike.getFirst();
+        return first.withText("on " + first.subject()
+                + (alike.size() == 1 ? "" : " and " + (alike.size() - 1) + " more") + ", " + first.text()
+                + ". A worker that cannot save snapshots stops when it has journaled twice snapshot-journal-bytes");
+    }
+
+    private Optional<Problem> describeDamage() {
         return state.members().stream()
                 .flatMap(member -> roster.reportOf(member.term()).flatMap(Report::scrub).stream())
                 .flatMap(scrub -> scrub.damage().stream())
                 .findFirst()
-                .map(first -> "the store " + context.ports().store().location() + " has damaged "
-                        + first.run().name()
-                        + " at byte " + first.position()
-                        + ". A worker that has a good copy uploads it again, so keep the workers' disks. If this lasts, no good copy is left:"
-                        + " restore the object from a backup, or start a new job from a savepoint");
+                .map(first -> StoreProblem.STORE_FILE_DAMAGED.of(
+                        first.run().name(),
+                        "the store " + context.ports().store().location() + " has damaged "
+                                + first.run().name()
+                                + " at byte " + first.position()
+                                + ". A worker that has a good copy uploads it again, so keep the workers' disks. If this lasts, no good copy is left:"
+                                + " restore the object from a backup, or start a new job from a savepoint"));
     }
 
-    private Optional<String> describeDispute() {
+    private Optional<Problem> describeDispute() {
         return state.members().stream()
                 .filter(member -> !guard.isShared() && roster.isAlive(member.term()))
                 .filter(member -> roster.reportOf(member.term())
@@ -243,7 +260,9 @@ public final class StoreAudit {
                         "the leading controller collects no garbage and completes no savepoint, because its store "
                                 + context.ports().store().location() + " is not the one that " + member.id()
                                 + " has been using, and may be a copy of it. Correct the controller's --store."
-                                + " To move a store, stop all the job's nodes before you copy it");
+                                + " To move a store, stop all the job's nodes before you copy it")
+                .map(text ->
+                        StoreProblem.STORE_DISPUTED.of(context.ports().store().location(), text));
     }
 
     /** After a failure the next audit tries again. A claim that comes too late is withdrawn by the collector. */
@@ -298,10 +317,10 @@ public final class StoreAudit {
         }
     }
 
-    private Optional<String> describeLosses() {
+    private Optional<Problem> describeLosses() {
         return losses.stream().findFirst().map(first -> {
             long others = losses.stream().map(Loss::run).distinct().count() - 1;
-            return "the store " + context.ports().store().location()
+            String text = "the store " + context.ports().store().location()
                     + first.inStore()
                             .map(size -> " has " + size + " bytes instead of "
                                     + first.run().size() + " for ")
@@ -310,6 +329,7 @@ public final class StoreAudit {
                     + (others == 0 ? "" : ", and lacks " + others + " more of the job's files")
                     + ". Workers that have a copy upload it again, and no garbage is collected meanwhile. If this lasts, no copy is left"
                     + " and the range is blocked when it needs the file: restore the object from a backup, or start a new job from a savepoint";
+            return StoreProblem.STORE_FILE_LOST.of(first.run().name(), text);
         });
     }
 

@@ -8,6 +8,9 @@ import dev.tidewater.engine.journal.LogScan;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.problem.JobProblem;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -110,10 +113,12 @@ public final class OutputRecovery {
         return keptBytes + publisher.backlogBytes() + OVERHEAD_BYTES * publisher.backlogBatches();
     }
 
-    public Optional<String> problem() {
+    public Optional<Problem> problem() {
         return awaitsTurn
-                ? Optional.of("has no memory for more unpublished outputs until other failovers have got on")
-                : readProblem.map(why -> "cannot read " + journal + ": " + why);
+                ? Optional.of(JobProblem.FAILOVER_QUEUED.of(
+                        journal, "has no memory for more unpublished outputs until other failovers have got on"))
+                : readProblem.map(
+                        why -> KafkaProblem.KAFKA_UNAVAILABLE.of(journal, "cannot read " + journal + ": " + why));
     }
 
     private static Commit outputsOf(Commit commit, List<OutputBatch> outputs) {

@@ -5,6 +5,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -70,17 +72,23 @@ public final class OutputWatch {
     }
 
     /** @param needsAFloor whether a commit waits for the end of some partition */
-    public Stream<String> problems(boolean needsAFloor) {
-        Stream<String> floors = floorless.entrySet().stream()
+    public Stream<Problem> problems(boolean needsAFloor) {
+        Stream<Problem> floors = floorless.entrySet().stream()
                 .filter(_ -> needsAFloor)
                 .limit(1)
-                .map(each -> "cannot commit until Kafka describes " + each.getKey() + ": " + each.getValue());
-        Stream<String> topics = unheard.entrySet().stream()
+                .map(each -> OutputProblem.OUTPUT_UNAVAILABLE.of(
+                        each.getKey(),
+                        "cannot commit until Kafka describes " + each.getKey() + ": " + each.getValue()));
+        Stream<Problem> topics = unheard.entrySet().stream()
                 .flatMap(topic -> topic.getValue().problem().stream()
-                        .map(why -> "cannot process until Kafka describes output " + topic.getKey() + ": " + why))
+                        .map(why -> OutputProblem.OUTPUT_UNAVAILABLE.of(
+                                topic.getKey(),
+                                "cannot process until Kafka describes output " + topic.getKey() + ": " + why)))
                 .limit(1);
-        return Stream.of(floors, topics, unguarded.values().stream().map(why -> "cannot process, since " + why))
-                .flatMap(problems -> problems);
+        Stream<Problem> guards = unguarded.entrySet().stream()
+                .map(each ->
+                        OutputProblem.OUTPUT_UNGUARDED.of(each.getKey(), "cannot process, since " + each.getValue()));
+        return Stream.of(floors, topics, guards).flatMap(problems -> problems);
     }
 
     OutputTopic topic(String name) {

@@ -15,6 +15,8 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -185,11 +187,14 @@ final class PartitionPublisher {
         return doubt.filter(_ -> resumptions.isEmpty());
     }
 
-    Optional<String> problem() {
+    Optional<Problem> problem() {
         return backoff.problem()
-                .map(why -> "cannot publish to " + partition + ": " + why)
-                .or(() -> doubt().map(OutputDoubt::describe))
-                .or(() -> awaitingLateBatches ? Optional.of(describeWait()) : describeStall());
+                .map(why ->
+                        OutputProblem.OUTPUT_UNAVAILABLE.of(partition, "cannot publish to " + partition + ": " + why))
+                .or(() -> doubt().map(OutputDoubt::problem))
+                .or(() -> awaitingLateBatches
+                        ? Optional.of(OutputProblem.OUTPUT_RESUMING.of(partition, describeWait()))
+                        : describeStall().map(why -> OutputProblem.OUTPUT_UNAVAILABLE.of(partition, why)));
     }
 
     /** How long it has had records to publish with none being acknowledged. */

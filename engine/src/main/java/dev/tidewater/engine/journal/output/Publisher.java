@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -164,7 +165,7 @@ public final class Publisher {
         return backlogBytes;
     }
 
-    public Optional<String> problem() {
+    public Optional<Problem> problem() {
         return time.problem()
                 .or(() -> queues.values().stream()
                         .flatMap(queue -> queue.problem().stream())

@@ -5,6 +5,8 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,8 +39,10 @@ final class TimeInquiry {
         }
     }
 
-    Optional<String> problem() {
-        return backoff.problem().map(why -> "cannot publish until " + journal + " tells the brokers' time: " + why);
+    Optional<Problem> problem() {
+        return backoff.problem()
+                .map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(
+                        journal, "cannot publish until " + journal + " tells the brokers' time: " + why));
     }
 
     private void probe() {

@@ -5,6 +5,8 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,8 +104,11 @@ public final class ServiceRequests {
     }
 
     /** Says so if a handler hangs, or if a range waits long for requests that may be open. */
-    public Optional<String> problem() {
-        return hungHandler().or(this::longRelease).or(this::longWaitForAFence);
+    public Optional<Problem> problem(String worker) {
+        return hungHandler()
+                .or(this::longRelease)
+                .map(why -> CallProblem.SERVICE_REQUEST_HUNG.of(worker, why))
+                .or(() -> longWaitForAFence().map(why -> CallProblem.SERVICE_REQUESTS_HELD.of(worker, why)));
     }
 
     private Optional<String> longRelease() {

@@ -23,6 +23,8 @@ import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
@@ -358,8 +360,13 @@ public final class Committer {
         return patience.timeoutMillis(Duration.ofNanos(journal.stalledNanos()).toMillis());
     }
 
-    public List<String> problems() {
-        Optional<String> throttling = facilities.ports().log().throttling().map(why -> "is throttled by Kafka: " + why);
+    public List<Problem> problems() {
+        Optional<Problem> throttling = facilities
+                .ports()
+                .log()
+                .throttling()
+                .map(why -> KafkaProblem.KAFKA_THROTTLED.of(
+                        facilities.admission().info().id(), "is throttled by Kafka: " + why));
         return Stream.of(
                         throttling.stream(),
                         journal.problem().stream(),

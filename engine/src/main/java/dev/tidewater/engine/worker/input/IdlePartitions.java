@@ -4,6 +4,8 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue.IdleClaim;
@@ -13,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Lets the clock move an idle partition's watermark only once its end is confirmed. An empty read proves nothing, since a
@@ -104,7 +107,7 @@ final class IdlePartitions {
         queue.stallsHeeded = watch.stalls();
         if (isNews && watch.hasStalledWithin(patienceNanos(roundNanos) + BoundedLateness.RECONNECT_NANOS)) {
             if (queue.isGoingIdle()) {
-                queue.idleProblem = describeWait(watch.lastStall());
+                queue.idleProblem = Optional.of(describeWait(queue, watch.lastStall()));
             }
             queue.onSlowWrite(loop.jobNanos());
         }
@@ -112,7 +115,7 @@ final class IdlePartitions {
 
     private static void settle(IdleClaim claim, Result<Log.Extent> answer, long delayMillis) {
         InputQueue queue = claim.queue();
-        queue.idleProblem = "";
+        queue.idleProblem = Optional.empty();
         switch (answer) {
             case Result.Ok<Log.Extent>(Log.Extent extent) -> {
                 if (extent.end() <= claim.offset() && claim.watermark() > WatermarkRule.NONE + delayMillis) {
@@ -121,14 +124,16 @@ final class IdlePartitions {
             }
             case Result.Failed<Log.Extent> failed -> {
                 if (queue.readOffset() == claim.offset()) {
-                    queue.idleProblem = describeWait(failed.detail());
+                    queue.idleProblem = Optional.of(describeWait(queue, failed.detail()));
                 }
             }
         }
     }
 
-    private static String describeWait(String why) {
-        return "its input seems idle, but event time waits until that is certain: " + why
-                + ". Check the brokers, and that this worker can reach all of them";
+    private static Problem describeWait(InputQueue queue, String why) {
+        return TimeProblem.IDLENESS_UNCONFIRMED.of(
+                queue.topic(),
+                "its input seems idle, but event time waits until that is certain: " + why
+                        + ". Check the brokers, and that this worker can reach all of them");
     }
 }

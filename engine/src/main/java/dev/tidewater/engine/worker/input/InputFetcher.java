@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -241,8 +242,8 @@ public final class InputFetcher {
                 InputBudget.Loan loan = budget.lend(queue, stage, now);
                 read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
             } else if (queue.problem.isEmpty() && !budget.hasLentSince(stage, now - LOAN_PATIENCE_NANOS)) {
-                queue.problem = InputProblems.noRoom(
-                        layout.locate(queue.partition()), queue.readOffset(), queue.nextRecordBytes());
+                queue.problem = Optional.of(InputProblems.noRoom(
+                        layout.locate(queue.partition()), queue.readOffset(), queue.nextRecordBytes()));
             }
         }
     }
@@ -325,7 +326,7 @@ public final class InputFetcher {
         if (!logged.isEmpty()
                 && logged.contains(layout.locate(queue.partition()).index())) {
             queue.reading = RangeStatus.Reading.TRUNCATED;
-            queue.problem = InputProblems.truncated(input.stage(), layout.locate(queue.partition()));
+            queue.problem = Optional.of(InputProblems.truncated(input.stage(), layout.locate(queue.partition())));
         }
         return queue.reading == RangeStatus.Reading.TRUNCATED;
     }
@@ -478,8 +479,8 @@ public final class InputFetcher {
         }
         JobTopology.Input input = layout.inputs().get(layout.stageOf(queue.partition()));
         boolean betweenStages = topics.useOf(input.topic()) != TopicUse.EXTERNAL;
-        queue.problem =
-                InputProblems.of(failed, input, layout.locate(queue.partition()), queue.readOffset(), betweenStages);
+        queue.problem = Optional.of(
+                InputProblems.of(failed, input, layout.locate(queue.partition()), queue.readOffset(), betweenStages));
         queue.reading = switch (failed.fault()) {
             case TRIMMED -> queue.isAtStart() ? RangeStatus.Reading.TRIMMED_AT_START : RangeStatus.Reading.TRIMMED;
             case COMPACTED, DAMAGED, FOREIGN -> RangeStatus.Reading.TRIMMED;

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -90,10 +91,10 @@ public final class InputQueue {
     /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
     private boolean heldBack;
 
-    String problem = "";
+    Optional<Problem> problem = Optional.empty();
 
     /** Why the watermark stands still although the partition seems idle. */
-    String idleProblem = "";
+    Optional<Problem> idleProblem = Optional.empty();
 
     /** How many of its topic's {@link FollowerWatch#stalls} it has been told of. */
     long stallsHeeded;
@@ -137,7 +138,7 @@ public final class InputQueue {
         checkedVisit = 0;
         readWatermark = checkpoint.watermark();
         nextRecordBytes = 0;
-        problem = "";
+        problem = Optional.empty();
         retryAtNanos = Long.MIN_VALUE;
         reading = RangeStatus.Reading.UNKNOWN;
         readEarly.forEach(this::offer);
@@ -250,7 +251,7 @@ public final class InputQueue {
 
     /** What it waits for once it has been emptied, unless it is at the end of its partition. */
     public Optional<Wait> waitsFor() {
-        if (!problem.isEmpty() || isBlocked() || endOffset == UNSEEN) {
+        if (problem.isPresent() || isBlocked() || endOffset == UNSEEN) {
             return Optional.of(Wait.INPUT);
         }
         return reportedLag(position()) == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
@@ -269,14 +270,16 @@ public final class InputQueue {
         return reading;
     }
 
-    public Optional<String> problem() {
+    String topic() {
+        return partitionCheck.topic();
+    }
+
+    public Optional<Problem> problem() {
         return isBlocked() ? partitionCheck.problem() : readProblem().or(partitionCheck::problem);
     }
 
-    private Optional<String> readProblem() {
-        return Optional.of(problem.isEmpty() ? idleProblem : problem)
-                .filter(text -> !text.isEmpty())
-                .or(() -> rule == null ? Optional.empty() : rule.problem());
+    private Optional<Problem> readProblem() {
+        return problem.or(() -> idleProblem).or(() -> rule == null ? Optional.empty() : rule.problem(topic()));
     }
 
     /** Shows each record once, in order, with the watermark that it will have at the head. */
@@ -420,7 +423,7 @@ public final class InputQueue {
         }
         checkedVisit = records.seal().visit();
         reading = RangeStatus.Reading.WELL;
-        problem = "";
+        problem = Optional.empty();
         nextRecordBytes = records.nextRecordBytes();
         heldBack =
                 batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
@@ -430,7 +433,7 @@ public final class InputQueue {
             nextRecordBytes = readOffset == records.nextOffset() ? nextRecordBytes : 0;
             readEnds = readEnds.after(records);
             idleWatermark = WatermarkRule.NONE;
-            idleProblem = "";
+            idleProblem = Optional.empty();
             if (share.count > 0 || start == null) {
                 shares.add(share);
                 queuedBytes += batch.bytes();
@@ -447,7 +450,7 @@ public final class InputQueue {
     Optional<IdleClaim> takeIdleClaim() {
         long watermark = idleWatermark;
         idleWatermark = WatermarkRule.NONE;
-        return watermark > readWatermark || !idleProblem.isEmpty()
+        return watermark > readWatermark || idleProblem.isPresent()
                 ? Optional.of(new IdleClaim(this, readOffset, watermark))
                 : Optional.empty();
     }

@@ -8,6 +8,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +61,7 @@ public final class PartitionCheck {
     private boolean looking;
     private long lookedNanos;
     private boolean grown;
-    private String finding;
+    private Problem finding;
 
     PartitionCheck(Ports ports, JobTopology.Input input, Stake stake, LongSupplier latestSerial, Runnable onAnswer) {
         this.ports = ports;
@@ -90,14 +92,20 @@ public final class PartitionCheck {
         return grown;
     }
 
-    Optional<String> problem() {
+    String topic() {
+        return input.topic();
+    }
+
+    Optional<Problem> problem() {
         if (grown) {
             return Optional.of(finding);
         }
         return backoff.problem()
-                .map(why -> "it waits until the brokers confirm that topic " + input.topic()
-                        + " has not gained partitions: " + why
-                        + ". Check the brokers, and that this worker can reach them all");
+                .map(why -> InputProblem.INPUT_UNAVAILABLE.of(
+                        input.topic(),
+                        "it waits until the brokers confirm that topic " + input.topic()
+                                + " has not gained partitions: " + why
+                                + ". Check the brokers, and that this worker can reach them all"));
     }
 
     /** Runs an action once a read that has just been answered may be used, which is never if the topic has grown. */
@@ -170,9 +178,10 @@ public final class PartitionCheck {
         onAnswer.run();
     }
 
-    private String growth(String count) {
-        return "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
+    private Problem growth(String count) {
+        String text = "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
                 + " when the job began, so keys now go elsewhere. The stage is blocked. To keep its state, run"
                 + " 'tidewater savepoint take --stop' and start a new job with --from-savepoint";
+        return InputProblem.INPUT_GREW.of(input.topic(), text).withRemedy("tidewater savepoint take --stop");
     }
 }

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.migration.TermContext;
 import java.util.Optional;
@@ -59,7 +61,8 @@ final class Blockage {
         return Optional.ofNullable(site);
     }
 
-    Optional<String> problem() {
-        return site().map(_ -> problem);
+    Optional<Problem> problem() {
+        return site().map(at ->
+                CallProblem.RECORD_BLOCKED.of(at.partition(), problem).withRemedy(at.skipCommand()));
     }
 }

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -248,7 +249,10 @@ public final class RangeProcessor {
                 load.rates(),
                 state.lineage().bytes(),
                 state.bytesLeft(),
-                blockage.problem().or(input::problem).or(state::problem).or(() -> looping.map(LoopingCall::problem)),
+                blockage.problem()
+                        .or(input::problem)
+                        .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
+                        .or(() -> looping.map(LoopingCall::problem)),
                 blockage.site().or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,

@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.migration.ManualLoop;
@@ -127,6 +128,7 @@ class InputBudgetTest {
 
         assertThat(others).allMatch(queue -> queue.position() > 10);
         assertThat(waiting.problem())
+                .map(Problem::text)
                 .hasValueSatisfying(text -> assertThat(text).contains("room for large records"));
 
         queues.subList(0, 9).forEach(inputs::close);
@@ -168,7 +170,7 @@ class InputBudgetTest {
         run(1, queues);
 
         assertThat(queues.getFirst().reading()).isEqualTo(RangeStatus.Reading.TRIMMED);
-        assertThat(queues.getFirst().problem().orElseThrow())
+        assertThat(queues.getFirst().problem().orElseThrow().text())
                 .contains("checksum", "reset-input --stage in --to 0=OFFSET");
     }
 

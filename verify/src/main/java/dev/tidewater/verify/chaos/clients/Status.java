@@ -4,6 +4,7 @@ import dev.tidewater.verify.chaos.record.Entry;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of {@code GET /v1/status} that the checker uses. */
 public record Status(
@@ -14,11 +15,15 @@ public record Status(
         int wantedWorkers,
         int partitions,
         List<String> problems,
+        List<Problem> codedProblems,
         Plan plan,
         List<Worker> workers,
         List<Worker> spares) {
 
     public record Health(boolean healthy, List<String> reasons) {}
+
+    public record Problem(
+            String code, String subject, @Nullable String remedy, String text) {}
 
     public record Plan(long number, boolean finished) {}
 

@@ -5,6 +5,7 @@ import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
@@ -88,7 +89,9 @@ public final class HangChecker {
             return Optional.of("these ranges are not at rest: " + behind);
         }
         boolean explained = status.orElseThrow().problems().stream()
-                .anyMatch(problem -> problem.contains(site.retryCommand()) && problem.endsWith(site.skipCommand()));
+                .filter(problem -> problem.remedy().equals(Optional.of(site.skipCommand())))
+                .map(Problem::text)
+                .anyMatch(text -> text.contains(site.retryCommand()) && text.endsWith(site.skipCommand()));
         return explained ? Optional.empty() : Optional.of("the status does not give the ways out");
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
@@ -83,9 +84,7 @@ public final class ProgressChecker {
 
     /** A publisher that takes over from another may have to wait until no earlier request can still arrive. */
     private boolean isWaitingOutRequests() {
-        return status.get().stream()
-                .flatMap(job -> job.problems().stream())
-                .anyMatch(problem -> problem.contains("when no earlier request can still arrive"));
+        return status.get().stream().anyMatch(job -> job.has(OutputProblem.OUTPUT_RESUMING));
     }
 
     /** Says how the job differs from one at rest, if it does. */

@@ -4,6 +4,8 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.jobs.Tallies;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimPartition;
@@ -21,6 +23,12 @@ import org.slf4j.LoggerFactory;
 /** An operator who reads the status, and runs {@code reset-input} whenever it says to. */
 public final class InputMender {
     private static final Logger LOG = LoggerFactory.getLogger(InputMender.class);
+    private static final List<InputProblem> MENDED = List.of(
+            InputProblem.INPUT_DAMAGED,
+            InputProblem.INPUT_GAP,
+            InputProblem.INPUT_RECREATED,
+            InputProblem.INPUT_TRIMMED,
+            InputProblem.INPUT_TRUNCATED);
 
     private final World world;
     private final Dice dice;
@@ -44,15 +52,15 @@ public final class InputMender {
         world.timeline().after(dice.spread(50 * Timeline.MILLIS, 2 * Timeline.SECONDS), () -> {
             operator.status().stream()
                     .flatMap(job -> job.problems().stream())
-                    .filter(problem -> problem.contains("tidewater reset-input"))
+                    .filter(problem -> MENDED.stream().anyMatch(problem::is))
                     .findFirst()
                     .ifPresent(this::mend);
             start();
         });
     }
 
-    private void mend(String problem) {
-        boolean recreated = problem.contains("created again");
+    private void mend(Problem problem) {
+        boolean recreated = problem.is(InputProblem.INPUT_RECREATED);
         InputSituation situation = truncation.isPresent()
                 ? InputSituation.RESET_AFTER_TRUNCATION
                 : recreated ? InputSituation.RESET_AFTER_RECREATION : InputSituation.RESET_AFTER_RETENTION;

@@ -4,19 +4,18 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.World;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Does what the status advises about a blocked output, and tosses a coin where it offers a choice. */
 public final class OutputOperator {
     private static final Logger LOG = LoggerFactory.getLogger(OutputOperator.class);
-    private static final Pattern ADVICE = Pattern.compile("'tidewater resume-output --topic (\\S+)' with --(\\w+)");
-    private static final String LOST_TAIL = "results that Kafka had acknowledged are gone";
 
     private final World world;
     private final Dice dice;
@@ -32,12 +31,14 @@ public final class OutputOperator {
 
     public void start() {
         world.timeline().after(dice.uniform(0, 2 * SECONDS), () -> {
-            operator.status().map(JobStatus::problems).orElse(List.of()).stream()
-                    .flatMap(problem -> ADVICE.matcher(problem).results())
-                    .forEach(advice -> follow(advice.group(1), advice.group(2).equals("skip")));
-            if (operator.status().stream()
-                    .flatMap(job -> job.problems().stream())
-                    .anyMatch(problem -> problem.startsWith(LOST_TAIL))) {
+            for (Problem problem : operator.status().map(JobStatus::problems).orElse(List.of())) {
+                boolean recordIsRefused = problem.is(OutputProblem.OUTPUT_RECORD_REFUSED);
+                if (recordIsRefused || problem.is(OutputProblem.OUTPUT_IN_DOUBT)) {
+                    String partition = problem.subject();
+                    follow(partition.substring(0, partition.lastIndexOf('-')), recordIsRefused);
+                }
+            }
+            if (operator.status().stream().anyMatch(job -> job.has(OutputProblem.OUTPUT_TAIL_LOST))) {
                 operator.client().remedy(new Remedy.AcceptLoss(), true, answer -> LOG.info("accepted: {}", answer));
             }
             start();

@@ -1,0 +1,13 @@
+package dev.tidewater.engine.protocol.problem;
+
+/** Problems with the topics that a job reads. */
+public enum InputProblem implements ProblemCode {
+    INPUT_DAMAGED,
+    INPUT_GAP,
+    INPUT_GREW,
+    INPUT_RECREATED,
+    INPUT_TRIMMED,
+    INPUT_TRUNCATED,
+    INPUT_UNAVAILABLE,
+    LARGE_RECORD_WAITING,
+}

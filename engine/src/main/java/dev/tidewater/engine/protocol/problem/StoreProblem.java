@@ -1,0 +1,13 @@
+package dev.tidewater.engine.protocol.problem;
+
+/** Problems with the store, and the state and savepoints in it. */
+public enum StoreProblem implements ProblemCode {
+    SAVEPOINT_LOST,
+    STATE_UNAVAILABLE,
+    STORE_DISPUTED,
+    STORE_FILE_DAMAGED,
+    STORE_FILE_LOST,
+    STORE_UNAVAILABLE,
+    STORE_UNCHECKED,
+    STORE_WRONG,
+}
