@@ -76,6 +76,7 @@ public final class Assignments {
                     ControlEvent.CallHung _,
                     ControlEvent.StopChanged _,
                     ControlEvent.OutputChanged _,
+                    ControlEvent.FeatureLevelRaised _,
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input)
@@ -86,13 +87,14 @@ public final class Assignments {
                     .equals(state.layout().inputs().get(stage).state().lateEnds()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
-                        .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));
+                        .forEach(partition -> changed(Range.whole(state.layout().partitionOf(stage, partition))));
             case ControlEvent.Created _,
                     ControlEvent.Restored _,
                     ControlEvent.OutputAdded _,
                     ControlEvent.OfSavepoint _,
                     ControlEvent.StoreMarked _,
                     ControlEvent.InstanceChosen _,
+                    ControlEvent.FeatureLevelRequired _,
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.OfTails _,

@@ -151,7 +151,7 @@ final class PartCopier {
                 saving.startedMillis(),
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
-                saving.parts(),
+                Savepoint.renumber(saving.parts(), state.layout().ids()),
                 Optional.of(new Savepoint.Publisher(
                         outputs(), stops, state.stopAt(id).map(Stop::outputs).orElse(List.of()), outputSizes())),
                 state.hungCalls().stream()
@@ -160,7 +160,8 @@ final class PartCopier {
                         .map(site -> new Savepoint.Timeless(
                                 site.stage(), site.partition().index(), site.offset()))
                         .distinct()
-                        .toList());
+                        .toList(),
+                state.requiredLevel());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));
