@@ -21,15 +21,6 @@ final class FieldTag {
     @Nullable
     String name;
 
-    /** The top twelve bits of FNV-1a over the name's chars, after one more multiplication. This is stored: never change it. */
-    static int hashOf(String name) {
-        int hash = 0x811C9DC5;
-        for (int i = 0; i < name.length(); i++) {
-            hash = (hash ^ name.charAt(i)) * 0x01000193;
-        }
-        return (hash * 0x9E3779B1) >>> 20;
-    }
-
     static void write(@Nullable String name, int hash, WireKind kind, ValueWriter out) {
         if (name != null) {
             out.writeByte(NAME_FOLLOWS);

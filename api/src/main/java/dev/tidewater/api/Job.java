@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.StoredExpiry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -100,8 +101,8 @@ public record Job(List<Stage<?, ?>> stages) {
     /** Whether any state has a time to live in event time. */
     public boolean expiresInEventTime() {
         return stages.stream()
-                .anyMatch(stage -> stage.function() instanceof Expiry.AroundEvents<?, ?> around
-                        && around.expiry().goesByEventTime());
+                .flatMap(stage -> StoredExpiry.of(stage).values().stream())
+                .anyMatch(expiry -> expiry.domain() == Timer.Domain.EVENT_TIME);
     }
 
     /** @throws IllegalArgumentException unless each internal topic is written by earlier stages and read by a later one */

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.RecordFormat;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -79,10 +80,10 @@ final class RecordType implements ValueType {
     private static Field fieldOf(RecordComponent[] components, int index, ValueType type)
             throws ReflectiveOperationException {
         RecordComponent component = components[index];
-        int hash = FieldTag.hashOf(component.getName());
+        int hash = RecordFormat.hashOfField(component.getName());
         boolean sharesHash = Arrays.stream(components)
-                .anyMatch(other ->
-                        !other.getName().equals(component.getName()) && FieldTag.hashOf(other.getName()) == hash);
+                .anyMatch(other -> !other.getName().equals(component.getName())
+                        && RecordFormat.hashOfField(other.getName()) == hash);
         Method accessor = component.getAccessor();
         accessor.setAccessible(true);
         MethodHandle getter = MethodHandles.lookup().unreflect(accessor);

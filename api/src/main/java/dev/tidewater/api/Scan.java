@@ -6,8 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -97,11 +95,5 @@ public final class Scan<T> implements Iterable<T> {
                 return items.next();
             }
         };
-    }
-
-    /** For a scan that has been neither reversed nor limited. */
-    <R> Scan<R> select(Predicate<T> wanted, Function<T, R> change) {
-        return of(backward -> new Scan<>(source, backward, Long.MAX_VALUE)
-                .stream().filter(wanted).map(change).iterator());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.Expiry;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;

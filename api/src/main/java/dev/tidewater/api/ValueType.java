@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.RecordFormat;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.spi.RecordFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -204,7 +205,7 @@ class RecordCodecTest {
         record Both(long minLength, long oldDepth) {}
         record First(long minLength) {}
         record Second(long oldDepth) {}
-        assertThat(FieldTag.hashOf("minLength")).isEqualTo(FieldTag.hashOf("oldDepth"));
+        assertThat(RecordFormat.hashOfField("minLength")).isEqualTo(RecordFormat.hashOfField("oldDepth"));
 
         assertThat(convert(new Both(1, 2), Both.class)).isEqualTo(new Both(1, 2));
         assertThat(convert(new Both(1, 2), Second.class)).isEqualTo(new Second(2));

@@ -29,7 +29,7 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Timestamp;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.RecordFormat;
+import dev.tidewater.api.spi.RecordFormat;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -13,7 +13,7 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Type;
 import com.google.protobuf.UInt32Value;
 import com.google.protobuf.UInt64Value;
-import dev.tidewater.api.RecordFormat;
+import dev.tidewater.api.spi.RecordFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

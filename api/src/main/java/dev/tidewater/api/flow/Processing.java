@@ -1,7 +1,6 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
-import dev.tidewater.api.GuardedTimers;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
@@ -13,6 +12,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.spi.GuardedTimers;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.api.StoredExpiry;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Moment;

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.ReadAnswer;

@@ -2,8 +2,8 @@ package dev.tidewater.node.importing;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
-import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.storage.cell.CellNames;

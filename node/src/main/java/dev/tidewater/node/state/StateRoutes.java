@@ -8,7 +8,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.StoredState;
+import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.ReadAnswer;

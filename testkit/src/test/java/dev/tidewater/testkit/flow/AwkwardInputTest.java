@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
-import dev.tidewater.api.GuardedTimers;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
+import dev.tidewater.api.spi.GuardedTimers;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
 import java.util.stream.LongStream;

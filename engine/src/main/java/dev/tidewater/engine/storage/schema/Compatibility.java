@@ -1,6 +1,6 @@
 package dev.tidewater.engine.storage.schema;
 
-import dev.tidewater.api.RecordFormat;
+import dev.tidewater.api.spi.RecordFormat;
 import dev.tidewater.engine.storage.schema.JobSchema.Formats;
 import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;

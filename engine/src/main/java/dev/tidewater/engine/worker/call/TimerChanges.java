@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import java.time.Duration;

@@ -1,4 +1,8 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Timers;
 
 /**
  * What a function is given where operators or a time to live keep timers beside its own. Theirs are told by how their tags begin, so

@@ -1,5 +1,6 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Codec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;

@@ -1,12 +1,13 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -32,7 +33,9 @@ public final class RecordFormat {
     /** Comes before a type in {@link Codec#describeValues}. */
     public static final String NEVER_NULL = "primitive-";
 
-    private static final String START = "record/1[";
+    /** Begins a description, which a square bracket ends. */
+    public static final String START = "record/1[";
+
     private static final Pattern DESCRIPTION = Pattern.compile(Pattern.quote(START) + "([^]]*)]");
     private static final Pattern DETAILS = Pattern.compile(IN_DETAIL + DESCRIPTION.pattern());
     private static final String ROOT = "value";
@@ -129,6 +132,15 @@ public final class RecordFormat {
                 .replaceAll("");
     }
 
+    /** The top twelve bits of FNV-1a over the name's chars, after one more multiplication. This is stored: never change it. */
+    public static int hashOfField(String name) {
+        int hash = 0x811C9DC5;
+        for (int i = 0; i < name.length(); i++) {
+            hash = (hash ^ name.charAt(i)) * 0x01000193;
+        }
+        return (hash * 0x9E3779B1) >>> 20;
+    }
+
     /** Whether a format has a field at a path, such as that of a {@link LostField}. */
     public static boolean hasField(String format, String path) {
         return DESCRIPTION.matcher(format).results().anyMatch(description -> {
@@ -153,30 +165,6 @@ public final class RecordFormat {
         return IntStream.range(0, readers.size())
                 .mapToObj(i ->
                         new RecordFormat(readers.get(i).group(1), writers.get(i).group(1)));
-    }
-
-    static String describe(ValueType root) {
-        List<ValueType> listed = new ArrayList<>(List.of(root));
-        StringJoiner all = new StringJoiner(";", START, "]");
-        for (int i = 0; i < listed.size(); i++) {
-            ValueType type = listed.get(i);
-            StringJoiner members = new StringJoiner(",", type.label() + "(", ")");
-            new TreeMap<>(type.members())
-                    .forEach((name, member) ->
-                            members.add(type.kind() == WireKind.ENUM ? name : name + ":" + refer(member, listed)));
-            all.add(members.toString());
-        }
-        return all.toString();
-    }
-
-    private static String refer(ValueType type, List<ValueType> listed) {
-        if (type instanceof Primitive || type instanceof Scalars.Scalar) {
-            return type.label();
-        }
-        if (!listed.contains(type)) {
-            listed.add(type);
-        }
-        return Integer.toString(listed.indexOf(type));
     }
 
     private void compare(Pair types, String path) {
@@ -262,7 +250,7 @@ public final class RecordFormat {
 
     private static Optional<String> namesake(String name, Definition record) {
         return record.members().keySet().stream()
-                .filter(other -> !other.equals(name) && FieldTag.hashOf(other) == FieldTag.hashOf(name))
+                .filter(other -> !other.equals(name) && hashOfField(other) == hashOfField(name))
                 .findFirst();
     }
 

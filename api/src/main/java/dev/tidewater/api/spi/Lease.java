@@ -1,5 +1,9 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.View;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

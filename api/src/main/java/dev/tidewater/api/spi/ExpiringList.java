@@ -1,5 +1,7 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.Scan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -37,8 +39,10 @@ record ExpiringList<T>(DueQueue<T> queue, ListWalks walks) implements ListState<
 
     @Override
     public Scan<T> scan() {
-        return walks.over(queue.items(), item -> item)
-                .select(this::isAlive, item -> item.getValue().present());
+        return Scans.select(
+                walks.over(queue.items(), item -> item),
+                this::isAlive,
+                item -> item.getValue().present());
     }
 
     @Override

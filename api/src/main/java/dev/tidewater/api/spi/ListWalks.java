@@ -1,5 +1,7 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Scan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

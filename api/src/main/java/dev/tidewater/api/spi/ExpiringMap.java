@@ -1,5 +1,8 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Scan;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,10 +45,10 @@ record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, Codec<V> codec, DueQueue
 
     @Override
     public Scan<Map.Entry<K, V>> scan(@Nullable K from, @Nullable K until) {
-        return cells.scan(from, until)
-                .select(
-                        entry -> !lease.isOver(entry.getValue()),
-                        entry -> Map.entry(entry.getKey(), entry.getValue().present()));
+        return Scans.select(
+                cells.scan(from, until),
+                entry -> !lease.isOver(entry.getValue()),
+                entry -> Map.entry(entry.getKey(), entry.getValue().present()));
     }
 
     @Override

@@ -1,5 +1,22 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.TimerFunction;
+import dev.tidewater.api.Timers;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.View;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A stage's states that have a {@link Ttl}. It wraps the stage's functions, so the engine knows nothing of it and other
  * stages do not pay for it. Stamped cells have names of their own, so that they are never taken for plain ones.
  */
-final class Expiry {
+public final class Expiry {
     /** No tag that a person would choose starts with this. */
     static final String TAG_START = "\u0001";
 
@@ -53,13 +70,13 @@ final class Expiry {
     private final Map<String, Rule> rules = new HashMap<>();
     private final List<StateSpec> storage = new ArrayList<>();
 
-    <T> void add(ValueSpec<T> spec, Ttl ttl) {
+    public <T> void add(ValueSpec<T> spec, Ttl ttl) {
         ValueSpec<Stamped<T>> cell = new ValueSpec<>(spec.name() + STAMPED, Stamped.codec(spec.codec()));
         storage.add(cell);
         add(spec, ttl, (state, lease) -> new ExpiringValue<>(state.state(cell), lease));
     }
 
-    <K, V> void add(MapSpec<K, V> spec, Ttl ttl) {
+    public <K, V> void add(MapSpec<K, V> spec, Ttl ttl) {
         MapSpec<K, Stamped<V>> cells =
                 new MapSpec<>(spec.name() + STAMPED, spec.keyCodec(), Stamped.codec(spec.valueCodec()));
         DueQueue.Spec<K> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.keyCodec());
@@ -71,24 +88,20 @@ final class Expiry {
                         new ExpiringMap<>(state.state(cells), spec.valueCodec(), queue.open(state, lease), lease));
     }
 
-    <T> void add(ListSpec<T> spec, Ttl ttl) {
+    public <T> void add(ListSpec<T> spec, Ttl ttl) {
         DueQueue.Spec<T> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.codec());
         storage.addAll(List.of(queue.ends(), queue.items()));
         add(spec, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease), new ListWalks()));
     }
 
     /** The states as they are really stored, so that an upgrade which adds or removes a time to live is refused. */
-    List<StateSpec> asStored(List<StateSpec> declared) {
+    public List<StateSpec> asStored(List<StateSpec> declared) {
         return Stream.concat(declared.stream().filter(spec -> !rules.containsKey(spec.name())), storage.stream())
                 .toList();
     }
 
-    <K, V> KeyedFunction<K, V> aroundEvents(KeyedFunction<K, V> function) {
+    public <K, V> KeyedFunction<K, V> aroundEvents(KeyedFunction<K, V> function) {
         return rules.isEmpty() ? function : new AroundEvents<>(this, function);
-    }
-
-    boolean goesByEventTime() {
-        return rules.values().stream().anyMatch(rule -> rule.ttl().domain() == Timer.Domain.EVENT_TIME);
     }
 
     Map<String, StoredExpiry> stored() {
@@ -103,11 +116,11 @@ final class Expiry {
         return new States(this, stored, null, false);
     }
 
-    <K> @Nullable View<K> aroundReads(@Nullable View<K> view) {
+    public <K> @Nullable View<K> aroundReads(@Nullable View<K> view) {
         return rules.isEmpty() || view == null ? view : (key, state) -> view.read(key, over(state));
     }
 
-    <K> @Nullable TimerFunction<K> aroundTimers(@Nullable TimerFunction<K> function) {
+    public <K> @Nullable TimerFunction<K> aroundTimers(@Nullable TimerFunction<K> function) {
         if (rules.isEmpty()) {
             return function;
         }

@@ -1,5 +1,12 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
 import java.nio.ByteBuffer;
 import java.util.Map;
 

@@ -1,5 +1,13 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;

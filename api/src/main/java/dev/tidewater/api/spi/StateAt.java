@@ -1,4 +1,13 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
+
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
 
 /**
  * For the engine, not for jobs: a key's state as it is stored, with the times by which a read judges what has expired.

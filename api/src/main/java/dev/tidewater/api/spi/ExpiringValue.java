@@ -1,5 +1,6 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.ValueState;
 import org.jspecify.annotations.Nullable;
 
 /** A value with a time to live. It has one timer while its cell exists; writes leave that alone, and it catches up. */

@@ -1,5 +1,17 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.View;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
