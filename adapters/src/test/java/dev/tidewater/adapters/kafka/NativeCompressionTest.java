@@ -2,7 +2,10 @@ package dev.tidewater.adapters.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.junit.jupiter.api.Test;
+import io.netty.channel.epoll.Epoll;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import java.io.IOException;
@@ -37,6 +40,14 @@ class NativeCompressionTest {
                 .contains("fault=UNAVAILABLE", "cannot load the native library for " + compression, "noexec");
     }
 
+    @Test
+    void theTransportKeepsEpollThoughTheTemporaryDirectoryIsUnusable(@TempDir Path own) throws IOException {
+        assumeTrue(Epoll.isAvailable());
+
+        assertThat(readInAnotherJvm("lz4", own.toString())).contains("epoll: true");
+        assertThat(own).isEmptyDirectory();
+    }
+
     private static String readInAnotherJvm(String compression, String ownDirectory) throws IOException {
         ByteBuffer batch = MemoryRecords.withRecords(
                         Compression.of(compression).build(), new SimpleRecord(1, new byte[100]))
@@ -68,6 +79,7 @@ class NativeCompressionTest {
                     .orElseThrow()
                     .result()
                     .map(Records::count));
+            System.out.println("epoll: " + Epoll.isAvailable());
         }
     }
 }

@@ -96,8 +96,8 @@ public final class Node {
             throws IOException {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
-            Node node = new Node(config, disk::markOutOfMemory);
             NativeCompression.load(Optional.of(directory));
+            Node node = new Node(config, disk::markOutOfMemory);
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(WarmUp.begin(
@@ -117,6 +117,7 @@ public final class Node {
             OptionalInt replicas,
             Scaling scaling,
             ControllerLevels levels) {
+        NativeCompression.load(Optional.empty());
         new Node(config, () -> {}).control(partitionsOfNewTopics, replicas, scaling, levels);
     }
 
@@ -189,13 +190,12 @@ public final class Node {
     private void control(
             Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling, ControllerLevels levels) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
-        NativeCompression.load(Optional.empty());
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         Optional<Origin> origin = origin();
-        boolean hasPast = origin.isPresent()
-                || config.loaded().choice().inheritance().recoveredJob().isPresent();
-        Services.checkStamps(config, hasPast, api::waitsFor);
+        boolean isRecovered =
+                config.loaded().choice().inheritance().recoveredJob().isPresent();
+        Services.checkStamps(config, isRecovered, api::waitsFor);
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs(),

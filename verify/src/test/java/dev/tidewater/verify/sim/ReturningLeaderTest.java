@@ -65,9 +65,7 @@ class ReturningLeaderTest extends StagedCounts {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
                     String name = method.getName();
-
                     if (losesWrites && name.equals("publish")) {
-
                         held.add(() -> deliver(arguments));
                     } else if (!losesSearches || !name.equals("traceProducer")) {
                         return method.invoke(ports.log(), arguments);

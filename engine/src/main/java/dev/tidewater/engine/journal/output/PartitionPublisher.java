@@ -13,6 +13,8 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -167,12 +169,12 @@ final class PartitionPublisher {
         return problems.doubt().filter(_ -> resumptions.isEmpty());
     }
 
-    Optional<String> problem() {
-        return problems.describeFailures()
-                .or(() -> doubt().map(OutputDoubt::describe))
+    Optional<Problem> problem() {
+        return problems.ofFailures()
+                .or(() -> doubt().map(OutputDoubt::problem))
                 .or(() -> state instanceof Resuming
-                        ? Optional.of(problems.describeWait(lateBatches.wholeWait()))
-                        : problems.describeStall(stuckNanos(ports.loop().nanos())));
+                        ? Optional.of(problems.ofWait(lateBatches.wholeWait()))
+                        : problems.ofStall(stuckNanos(ports.loop().nanos())));
     }
 
     /** How long it has had records to publish with none being acknowledged. */

@@ -5,6 +5,8 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -74,20 +76,25 @@ final class PublishProblems {
         return progressNanos;
     }
 
-    Optional<String> describeFailures() {
-        return backoff.problem().map(why -> "cannot publish to " + partition + ": " + why);
+    Optional<Problem> ofFailures() {
+        return backoff.problem().map(why -> unavailable("cannot publish to " + partition + ": " + why));
     }
 
-    Optional<String> describeStall(long stuckNanos) {
+    Optional<Problem> ofStall(long stuckNanos) {
         return stuckNanos > STALL.toNanos()
-                ? Optional.of("has had no result acknowledged by " + partition + " for over " + STALL.toSeconds()
-                        + " s; check that partition's leader, and the way to it")
+                ? Optional.of(unavailable("has had no result acknowledged by " + partition + " for over "
+                        + STALL.toSeconds() + " s; check that partition's leader, and the way to it"))
                 : Optional.empty();
     }
 
-    String describeWait(Duration forLateBatches) {
-        return "resumes publishing to " + partition + " within " + forLateBatches.toSeconds()
+    Problem ofWait(Duration forLateBatches) {
+        String text = "resumes publishing to " + partition + " within " + forLateBatches.toSeconds()
                 + " s, when no earlier request can still arrive. There is nothing to do. A lower"
                 + " message.timestamp.before.max.ms on the topic shortens the wait, but must then stay for that long";
+        return OutputProblem.OUTPUT_RESUMING.of(partition, text);
+    }
+
+    private Problem unavailable(String text) {
+        return OutputProblem.OUTPUT_UNAVAILABLE.of(partition, text);
     }
 }

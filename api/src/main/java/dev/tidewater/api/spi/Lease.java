@@ -1,5 +1,9 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.View;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +70,7 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, bo
     boolean mayLiveForOthers(Stamped<?> stamped) {
         return context != null
                 && ttl.domain() == Timer.Domain.EVENT_TIME
-                && stamped.endMillis() > context.timers().watermarkMillis();
+                && !context.timers().isLate(stamped.endMillis());
     }
 
     void sweepAt(long millis) {
