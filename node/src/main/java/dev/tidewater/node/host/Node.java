@@ -72,10 +72,11 @@ public final class Node {
     private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
     private final Runnable onOutOfMemory;
 
-    private Node(NodeConfig config, Runnable onOutOfMemory) {
+    private Node(NodeConfig config, Optional<Path> ownDirectory, Runnable onOutOfMemory) {
         this.onOutOfMemory = onOutOfMemory;
         Logs.start();
         Thread.setDefaultUncaughtExceptionHandler(this::onUncaught);
+        NativeCompression.load(ownDirectory);
         this.config = config;
         this.defences = Defences.raise(config.protection(), config.listen(), config.http());
         if (!config.kafka().isEncrypted() && defences.peers().isPresent()) {
@@ -96,8 +97,7 @@ public final class Node {
             throws IOException {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
-            NativeCompression.load(Optional.of(directory));
-            Node node = new Node(config, disk::markOutOfMemory);
+            Node node = new Node(config, Optional.of(directory), disk::markOutOfMemory);
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(WarmUp.begin(
@@ -117,8 +117,7 @@ public final class Node {
             OptionalInt replicas,
             Scaling scaling,
             ControllerLevels levels) {
-        NativeCompression.load(Optional.empty());
-        new Node(config, () -> {}).control(partitionsOfNewTopics, replicas, scaling, levels);
+        new Node(config, Optional.empty(), () -> {}).control(partitionsOfNewTopics, replicas, scaling, levels);
     }
 
     private void work(
