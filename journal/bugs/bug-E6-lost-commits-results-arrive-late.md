@@ -1,6 +1,6 @@
 # E6. A lost commit's results that arrive after the check are doubled
 
-**Open.** Rank 3, wrong answer. If Kafka loses a journal's last commit just as its worker fails, and a result of that commit is held up until after the failover and until its output has changed its leader, that result is published twice, which `status` then says. Keep the journal on three replicas with unclean elections off, and under ACLs give the job Write on the transactional id `tidewater-fence`, without which no change of leader is needed.
+**A limit.** Rank 3, wrong answer. It needs Kafka to lose a commit that it had acknowledged, and is stated in [the guarantees](../../docs/guarantees.md#what-the-job-cannot-know).
 
 ## How it showed
 It was noted by a reviewer, in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.

@@ -1,6 +1,6 @@
 # K23. A batch is repeated if its topic is wiped while a copy is on its way
 
-**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned or has its broker restarted, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again, and `status` then names its offsets, unless all that happened while a worker's own retry was on its way. Do not empty or re-create an output until the output's `message.timestamp.before.max.ms` has passed since then.
+**Fixed** for restarts and reassignments, by [binding a batch to its connection](../decisions/bound-batches.md). Rank 2, wrong answer. What remains is stated in [the guarantees](../../docs/guarantees.md#what-the-job-cannot-know).
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -14,7 +14,9 @@ The limit on old stamps relies on a broker forgetting a producer only by age. A 
 The re-created topic is fixed from Kafka 4.1 on. A batch now names the topic id of its floor, which is the topic that its evidence is about. The broker refuses a request for another id, and the client refuses
 a batch that had not left yet, on any version. The publisher then searches. That costs a search and a fence check after a re-creation, and a write that was unanswered just then is now a doubt where it used to be sent again.
 
-### Why the rest is not prevented
+### Why the broker cannot prevent the rest
+This argument overlooked that a held request belongs to one socket. It now holds only for a partition that returns to the same broker.
+
 Kafka 4.4's `UnifiedLog.append`, `LogValidator` and `ProducerAppendInfo` judge a batch by its size, its records, its stamps and the partition's memory of its producer. A batch cannot name an offset or a leader epoch,
 and a partition with no memory takes any sequence and any epoch from 0 on. Only a transactional batch is checked against anything outside the partition.
 
@@ -65,7 +67,7 @@ The watch used to give up the oldest of over 4,096 copies, and all those of a te
 That costs a field in reports, and the leader now also watches the copies of live terms, at a few hundred bytes of heap each. The store's copy of the control state has only the first 4,096, so `--recover-job` still loses any others.
 
 ## Test
-`LateOutputTest.aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile` passes for a re-created topic, and failed before. For a purged and reassigned one it is expected to fail.
+`LateOutputTest.aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile` passes for a re-created topic, and failed before. It passes for a purged and reassigned one since the simulator has sockets. `aWorkerThatWasFrozenWithItsClocksSendsNothingOnANewConnection` needs the binding, and `LogContract` checks it on real brokers.
 `WipedOutputTest` has the repeat reported behind a live worker, a dead one and a change of controller, and nothing reported for a copy that the broker knows. Its four cases with a repeat fail if the watch finds nothing.
 `LateCopyNotesTest` has over 4,200 copies, through a restart of all nodes, and a journal that is replaced with its worker alive or dead. All five cases failed before, with a repeat in a healthy job.
 `ProducerStateIT.PublishingInTransactions` is the experiment with transactions.

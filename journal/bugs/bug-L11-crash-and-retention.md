@@ -1,6 +1,6 @@
 # L11. A crash, a long stop and retention block the job, and the remedy doubles records
 
-**Open.** Rank 2, broken promise. If every node is killed under load, as by a power cut, and stays down until Kafka has forgotten the producers and deleted the last results, the job blocks, and `resume-output` must repeat or skip those results. Stop a job with SIGTERM or `down`, and keep either outputs or `producer.id.expiration.ms` for longer than any outage.
+**Fixed** for outputs [with ids](../decisions/bound-batches.md), which resend by themselves. Rank 2, broken promise. For other outputs it is a limit that [the guarantees](../../docs/guarantees.md#what-the-job-cannot-know) state.
 
 ## How it showed
 Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
@@ -28,7 +28,7 @@ Transactions would also make every shorter outage beyond that timeout worse. Tod
 [K23](bug-K23-wiped-topic-and-a-late-batch.md#transactions-were-tried) has the other costs. The expiry of a transactional id was not run, since the marker does not depend on it.
 
 ## Test
-`OutputOutagesTest.aJobThatWasKilledUnderLoadGoesOnAlthoughRetentionHasEmptiedItsOutput` is expected to fail. Its control, in which the output keeps its records, passes.
+`OutputOutagesTest.aJobThatWasKilledUnderLoadAsksRatherThanRepeatWhatRetentionHasDeleted` requires the block, and `OutputIdsTest` that an output with ids goes on. Its control, in which the output keeps its records, passes.
 `aWorkerThatIsStoppedUnderLoadWithNoControllerLeavesNoResultInDoubt` covers SIGTERM, and `LocalClusterIT` checks that `down` asks its workers to stop.
 `ProducerStateIT.PublishingInTransactions` is the experiment with transactions.
 

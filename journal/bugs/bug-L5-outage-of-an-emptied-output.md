@@ -1,6 +1,6 @@
 # L5. A broker's outage blocks an output that retention has emptied
 
-**Open.** Rank 3, outage. If a rare record, such as a dead letter, gets no answer from a partition that retention has emptied, and the worker then fails too or the partition's leader changes more than once, the output blocks and asks for `resume-output`. Keep such topics' records for ever; if it happens and the record is not in the topic, `--resend` is right.
+**Fixed.** Rank 3, outage.
 
 ## How it showed
 Found by an outside tester of `6bfbb9f`, who tested commits, outputs, inputs and the Kafka client.
@@ -15,13 +15,12 @@ The case that was reported is fixed. The Kafka client now says when a batch neve
 A request that did leave, for a leader that was then replaced, is fixed too. The Kafka client tells the last leader epoch that it sent a batch to. If that is the floor's, the term is not fenced, and the partition is exactly one epoch further,
 the floor holds under the new epoch. Either the same broker still leads, and its log has not gone back, or another does, and it has had none of the requests. Offsets that are gone after the floor are a doubt as before. It costs one more search, and no format changed.
 
-What is left is a request with no answer and two or more elections, or a finisher, which cannot know where the worker's requests went. There the job would have to guess. Take a partition that is empty at offset 1, before and after the outage, with a new leader that does not know the producer.
-In one run the request was lost. In the other an unclean election took the log back to 0, the record was written there, and it was then deleted and forgotten. The broker's answers are the same in both, so the output blocks.
+That left two or more elections, and a finisher, which could not know where the worker's requests went. [Firm floors](../decisions/bound-batches.md) have replaced the second fix, and cover those too.
 
 ## Test
 `OutputOutagesTest.anOutputThatRetentionHadEmptiedGetsThroughAnOutage` passes, with an outage that the client notices before it sends.
 `anOutputThatRetentionHadEmptiedGetsThroughAnOutageThatSwallowedARequest` has the fault that it had before, and fails without the second fix. `aSwallowedRequestIsStillInDoubtIfOffsetsPastItsFloorAreGone` is its control.
-`anOutputThatRetentionHadEmptiedGetsThroughAnOutageWithTwoElections` is expected to fail.
+`anOutputThatRetentionHadEmptiedGetsThroughAnOutageWithTwoElections` and `anOutputThatRetentionHadEmptiedGetsThroughRestartsDuringWhichItsWorkerDies` need firm floors.
 The first reproduction was run again, with real processes. The dead letter was published once, with no operator.
 
 ## Attacked
@@ -33,4 +32,4 @@ That covers a single crash of a leader, and is the second fix above. The simulat
 
 The second fix could publish twice, when an earlier request had gone to the leader before the floor's. That is fixed as [H21](bug-H21-floor-outlasts-an-earlier-leader.md).
 Three other ways were only reasoned through. A reassignment keeps the log or picks another broker. A broker that comes back with a shorter log takes two epochs, since the partition has no leader in between, or on Kafka 3.9 none, which is [I10](bug-I10-lost-output-tail-on-kafka-3-9.md).
-`outputs.pml` has neither brokers nor leader epochs, so it cannot state this rule.
+`outputs.pml` has neither brokers nor leader epochs, so `leaders.pml` states the rule.

@@ -68,17 +68,18 @@ public final class OutputRecords {
         out.writeSized(body.toArray());
     }
 
-    /** Changes the value of a record that has no headers, if it has this key and a value of the same length. */
+    /** Changes the value of a record, if it has this key and a value of the same length. Its headers stay. */
     public static boolean replaceValue(ByteReader in, byte[] key, byte[] value) {
-        if (in.readVarInt() != fieldSize(key) + fieldSize(value) + 1 || in.readVarInt() != 2 * key.length) {
+        var _ = in.readVarInt();
+        if (in.readVarInt() != 2 * key.length) {
             return false;
         }
         int keyStart = in.skip(key.length);
-        if (!Arrays.equals(in.array(), keyStart, in.position(), key, 0, key.length)) {
+        if (!Arrays.equals(in.array(), keyStart, in.position(), key, 0, key.length)
+                || in.readVarInt() != 2 * value.length) {
             return false;
         }
-        int length = in.readVarInt() / 2;
-        System.arraycopy(value, 0, in.array(), in.position(), length);
+        System.arraycopy(value, 0, in.array(), in.position(), value.length);
         return true;
     }
 
