@@ -13,7 +13,6 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
 import dev.tidewater.engine.protocol.Resumption;
-import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -43,6 +43,8 @@ class WholeRecordsTest {
     private static List<Entry> sealed(OneCommit commit) {
         OutputBatch batch = commit.draft.seal().getFirst();
         ByteReader in = new ByteReader(batch.records());
-        return Stream.generate(() -> OutputRecords.read(in)).limit(batch.count()).toList();
+        return Stream.generate(() -> OutputRecords.read(in))
+                .limit(batch.count())
+                .toList();
     }
 }
