@@ -1,9 +1,25 @@
 package dev.tidewater.api;
 
+import java.util.Optional;
+
 /** What a keyed function may do with one event or timer. It and its state may be used only on the thread that made the call. */
 public interface Context extends KeyState {
     /** Writes a record, exactly once, to the partition that Kafka's default partitioner gives its key. */
     <K, V> void emit(Output<K, V> output, K key, V value);
+
+    /** The same for a record with headers, or a tombstone. A topic between stages takes neither. */
+    default <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
+        throw new UnsupportedOperationException(getClass().getName() + " takes only a key and a value");
+    }
+
+    /**
+     * The topic, partition, offset and headers of this call's event. A timer has none, and nor has an event behind an internal topic.
+     *
+     * @throws BadRecordException if the record has over 10,000 headers
+     */
+    default Optional<InputRecord> inputRecord() {
+        return Optional.empty();
+    }
 
     /**
      * The event's time: by the stage's {@link EventTime}, or else its Kafka record's, which may be {@link EventTime#NO_TIMESTAMP}, or behind an internal topic that of the

@@ -6,10 +6,14 @@ import java.util.regex.Pattern;
  * A topic that a stage writes.
  *
  * @param hasIds see {@link #withIds}
+ * @param hasEventTime see {@link #withEventTime}
  */
-public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec, Kind kind, boolean hasIds) {
+public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec, Kind kind, boolean hasIds, boolean hasEventTime) {
     /** The header that holds a record's id, in an output {@linkplain #withIds with ids}. */
     public static final String ID_HEADER = "tidewater-id";
+
+    /** The header that holds a record's time, in an output {@linkplain #withEventTime with event time}. */
+    public static final String EVENT_TIME_HEADER = "tidewater-event-time";
 
     private static final Pattern INTERNAL_NAME = Pattern.compile("[A-Za-z0-9_-]{1,100}");
 
@@ -30,16 +34,20 @@ public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec,
             throw new IllegalArgumentException("'" + topic
                     + "' lies between stages, whose reader would count a repeat twice; leave out withIds()");
         }
+        if (kind == Kind.INTERNAL && hasEventTime) {
+            throw new IllegalArgumentException(
+                    "'" + topic + "' lies between stages, where records keep their time anyway; leave out withEventTime()");
+        }
     }
 
     /** An output that gets every record. */
     public static <K, V> Output<K, V> appends(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return new Output<>(topic, keyCodec, valueCodec, Kind.APPENDS, false);
+        return new Output<>(topic, keyCodec, valueCodec, Kind.APPENDS, false, false);
     }
 
     /** An output whose readers want only each key's latest value. */
     public static <K, V> Output<K, V> upserts(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return new Output<>(topic, keyCodec, valueCodec, Kind.UPSERTS, false);
+        return new Output<>(topic, keyCodec, valueCodec, Kind.UPSERTS, false, false);
     }
 
     /**
@@ -49,7 +57,7 @@ public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec,
      * <p>What one key emits arrives in the order emitted. What different keys emit may arrive in any order.
      */
     public static <K, V> Output<K, V> internal(String name, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return new Output<>(name, keyCodec, valueCodec, Kind.INTERNAL, false);
+        return new Output<>(name, keyCodec, valueCodec, Kind.INTERNAL, false, false);
     }
 
     /**
@@ -61,7 +69,15 @@ public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec,
      * of each writer. A job that starts from a savepoint gives new ids to the results that it computes again.
      */
     public Output<K, V> withIds() {
-        return new Output<>(topic, keyCodec, valueCodec, kind, true);
+        return new Output<>(topic, keyCodec, valueCodec, kind, true, hasEventTime);
+    }
+
+    /**
+     * Gives each record the {@linkplain Context#timestampMillis time of the call} that emits it, as decimal milliseconds in the header
+     * {@value #EVENT_TIME_HEADER}. Its Kafka timestamp remains the time of its publication, by which a broker refuses a late copy.
+     */
+    public Output<K, V> withEventTime() {
+        return new Output<>(topic, keyCodec, valueCodec, kind, hasIds, true);
     }
 
     /** Whether a record may be left out when a later one for the same key is committed with it. */

@@ -1,5 +1,7 @@
 package dev.tidewater.node;
 
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.JobProvider;
@@ -10,7 +12,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.codecs.JsonCodec;
 
-/** Repeats each record of three topics with its number among its key's, so that any loss, copy or swap shows. */
+/** Repeats each record of three topics with its number among its key's, so that any loss, copy or swap shows. It also copies each whole. */
 public final class Echo implements JobProvider {
     record Seen(long number, String value) {}
 
@@ -31,17 +33,21 @@ public final class Echo implements JobProvider {
 
     private static Job echo(String topic, Partitioner partitioner) {
         Output<String, Seen> echoes = Output.appends(topic + "-echoes", Codecs.STRING, JSON);
+        Output<String, String> copies = Output.appends(topic + "-copies", Codecs.STRING, Codecs.STRING).withIds().withEventTime();
         Stage.Builder<String, String> stage = Job.reading(topic, Codecs.STRING, Codecs.STRING);
         return (topic.equals("compacted") ? stage.acceptingCompaction() : stage)
                 .partitionedBy(partitioner)
                 .takingTombstones()
-                .writing(echoes)
+                .writing(echoes, copies)
                 .deadLetters("rejects")
                 .process((key, value, context) -> {
                     Seen seen =
                             new Seen(context.state(LAST).orElse(new Seen(0, "")).number() + 1, value);
                     context.state(LAST).set(seen);
                     context.emit(echoes, key, seen);
+                    InputRecord input = context.inputRecord().orElseThrow();
+                    String origin = input.topic() + "-" + input.partition() + "@" + input.offset();
+                    context.emit(copies, new OutputRecord<>(key, value, input.headers()).withHeader("origin", origin));
                 });
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidewater.api.Output;
 import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.node.document.Status;
@@ -112,7 +113,30 @@ class ForeignInputsIT {
             assertThat(cluster.status().problems()).isEmpty();
             assertThat(kafka.read("rejects")).isEmpty();
             assertThat(compressionsOnDisk()).containsExactlyInAnyOrderElementsOf(COMPRESSIONS);
+            requireWholeCopiesOf("piped");
+            assertThat(kafka.read("compacted-copies"))
+                    .filteredOn(copy -> copy.value() == null)
+                    .as("tombstones")
+                    .hasSameSizeAs(KEYS);
         }
+    }
+
+    private void requireWholeCopiesOf(String topic) {
+        List<String> originals = kafka.read(topic).stream()
+                .map(in -> "kcat %s-%d@%d %d".formatted(topic, in.partition(), in.offset(), in.timestamp()))
+                .toList();
+        List<ConsumerRecord<byte[], byte[]>> copies = kafka.read(topic + "-copies");
+        assertThat(copies)
+                .extracting(copy -> String.join(
+                        " ", header(copy, "from"), header(copy, "origin"), header(copy, Output.EVENT_TIME_HEADER)))
+                .containsExactlyInAnyOrderElementsOf(originals);
+        assertThat(copies)
+                .extracting(copy -> copy.partition() + " " + header(copy, Output.ID_HEADER))
+                .doesNotHaveDuplicates();
+    }
+
+    private static String header(ConsumerRecord<?, ?> record, String name) {
+        return new String(record.headers().lastHeader(name).value(), UTF_8);
     }
 
     private void pipeInEachCompression(String label) throws IOException {

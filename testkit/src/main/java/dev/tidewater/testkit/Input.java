@@ -1,5 +1,8 @@
 package dev.tidewater.testkit;
 
+import java.util.List;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.api.Header;
 import dev.tidewater.api.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +27,18 @@ public final class Input<K, V> {
 
     /** Sends a record with a Kafka timestamp of its own. That does not move the harness's clock. */
     public Input<K, V> send(@Nullable K key, @Nullable V value, long timestampMillis) {
-        harness.send(
-                topic,
-                key == null ? null : keyCodec.encode(key),
-                value == null ? null : valueCodec.encode(value),
-                timestampMillis);
+        return send(key, value, timestampMillis, List.of());
+    }
+
+    /** Sends a record with headers, stamped with the harness's time. */
+    public Input<K, V> send(@Nullable K key, @Nullable V value, List<Header> headers) {
+        return send(key, value, harness.nowMillis(), headers);
+    }
+
+    public Input<K, V> send(@Nullable K key, @Nullable V value, long timestampMillis, List<Header> headers) {
+        byte[] keyBytes = key == null ? null : keyCodec.encode(key);
+        byte[] valueBytes = value == null ? null : valueCodec.encode(value);
+        harness.send(topic, new OutputRecords.Entry(keyBytes, valueBytes, headers), timestampMillis);
         return this;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
@@ -114,15 +115,25 @@ public final class JobHarness {
     }
 
     public <K, V> List<Map.Entry<K, V>> take(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return takeRecords(topic).stream()
+        return takeEntries(topic).stream()
                 .<Map.Entry<K, V>>map(record -> new AbstractMap.SimpleImmutableEntry<>(
                         decode(keyCodec, record.key()), decode(valueCodec, record.value())))
                 .toList();
     }
 
+    /** Like {@link #take}, with each record's headers. */
+    public <K, V> List<OutputRecord<K, V>> takeRecords(Output<K, V> output) {
+        return takeEntries(output.topic()).stream()
+                .map(record -> new OutputRecord<K, V>(
+                        Objects.requireNonNull(decode(output.keyCodec(), record.key())),
+                        decode(output.valueCodec(), record.value()),
+                        record.headers()))
+                .toList();
+    }
+
     /** Like {@link #take}, for a topic of dead letters or of late events. */
     public List<Reject> takeRejects(String topic) {
-        return takeRecords(topic).stream().map(Reject::of).toList();
+        return takeEntries(topic).stream().map(Reject::of).toList();
     }
 
     /**
@@ -154,12 +165,13 @@ public final class JobHarness {
         return read(stage, key).map(json -> new String(json, StandardCharsets.UTF_8));
     }
 
-    void send(String topic, byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {
+    void send(String topic, OutputRecords.Entry record, long timestampMillis) {
+        byte[] key = record.key();
         Partitioner partitioner = readerOf(topic).partitioner();
         int partition = key == null || partitioner == Partitioner.NONE
                 ? sent++ % partitions
                 : Keys.partition(partitioner, key, 0, key.length, partitions);
-        change(() -> cluster.log().add(new Partition(topic, partition), key, value, timestampMillis));
+        change(() -> cluster.log().add(new Partition(topic, partition), record, timestampMillis));
     }
 
     private void change(Runnable change) {
@@ -197,7 +209,7 @@ public final class JobHarness {
                 .view();
     }
 
-    private List<OutputRecords.Entry> takeRecords(String topic) {
+    private List<OutputRecords.Entry> takeEntries(String topic) {
         if (!job.outputTopics().contains(topic)) {
             throw unknown("output", topic, job.outputTopics());
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.api.Codec;
 import dev.tidewater.engine.port.OutputRecords;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,7 @@ public record Reject(byte @Nullable [] key, byte @Nullable [] value, String reas
     static Reject of(OutputRecords.Entry record) {
         String reason = record.headers().stream()
                 .filter(header -> header.name().equals("reason"))
-                .map(OutputRecords.Header::value)
+                .map(Header::text)
                 .findFirst()
                 .orElse("");
         return new Reject(record.key(), record.value(), reason);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.BrokerClock;
@@ -399,7 +400,7 @@ class KafkaLogIT extends LogContract {
         OutputRecords.write(
                 out,
                 new OutputRecords.Entry(
-                        null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("reason", "späť"))));
+                        null, "v".getBytes(UTF_8), List.of(new Header("reason", "späť"))));
         valueOf(this.<Position>settle(then ->
                 log().publish(partition, producerId, 0, 1, out.toArray(), Compression.QUICK, log().nowMillis(), then)));
 

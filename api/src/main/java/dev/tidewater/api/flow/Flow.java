@@ -1,5 +1,7 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
@@ -51,6 +53,20 @@ public final class Flow<K, V> {
         return changing(next -> (key, value, context) -> next.accept(key, function.apply(key, value), context));
     }
 
+    /**
+     * Changes the values with the help of their records' headers, topic, partition or offset. It must come before any operator with
+     * state, since only keys, values and times pass those.
+     */
+    public <R> Flow<K, R> mapWithRecord(BiFunction<InputRecord, ? super V, ? extends R> function) {
+        if (!place.isAtSource()) {
+            throw new IllegalArgumentException("mapWithRecord follows an operator with state in stage "
+                    + place.stage().settings().name()
+                    + "; put it before that operator, and keep what you need in the value");
+        }
+        return changing(next -> (key, value, context) ->
+                next.accept(key, function.apply(context.inputRecord().orElseThrow(), value), context));
+    }
+
     public <R> Flow<K, R> flatMap(Function<? super V, ? extends Iterable<? extends R>> function) {
         return changing(next -> (key, value, context) -> {
             for (R result : function.apply(value)) {
@@ -93,6 +109,12 @@ public final class Flow<K, V> {
     public <N> void to(Output<N, V> output, Function<? super V, ? extends N> newKey) {
         place.stage().builder().writing(output);
         branches.add((key, value, context) -> context.emit(output, newKey.apply(value), value));
+    }
+
+    /** Writes what a function makes of each key and value, which may have another key or headers, or be a tombstone. */
+    public <N, R> void toRecords(Output<N, R> output, BiFunction<? super K, ? super V, OutputRecord<N, R>> record) {
+        place.stage().builder().writing(output);
+        branches.add((key, value, context) -> context.emit(output, record.apply(key, value)));
     }
 
     /**

@@ -161,7 +161,7 @@ public final class KeyedFlow<K, V> {
         StagePlan<K, ?> stage =
                 route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
         return new Flow<>(
-                new Place<>(route.pipeline(), stage, route.keyCodec(), false),
+                new Place<>(route.pipeline(), stage, route.keyCodec(), false, false),
                 results,
                 LateRecords.none(),
                 resultCodec);

@@ -87,7 +87,7 @@ public final class Pipeline {
         ToLongFunction<V> timeField = timeFieldOf(stage);
         LateRecords<K, V> late = new LateRecords<>(stage.late()::reserve, timeField != null, timeField);
         return new Flow<>(
-                new Place<>(this, stage, settings.keyCodec(), isAtHome), records, late, settings.valueCodec());
+                new Place<>(this, stage, settings.keyCodec(), isAtHome, true), records, late, settings.valueCodec());
     }
 
     @SuppressWarnings("unchecked") // As above.

@@ -1,5 +1,8 @@
 package dev.tidewater.api.flow;
 
+import java.util.Optional;
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
@@ -139,6 +142,16 @@ final class Processing<K, V, R> implements Operator<K, V> {
         @Override
         public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
             plain.emit(output, key, value);
+        }
+
+        @Override
+        public <OK, OV> void emit(Output<OK, OV> output, OutputRecord<OK, OV> record) {
+            plain.emit(output, record);
+        }
+
+        @Override
+        public Optional<InputRecord> inputRecord() {
+            return plain.inputRecord();
         }
 
         @Override

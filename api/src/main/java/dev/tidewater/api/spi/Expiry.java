@@ -1,5 +1,7 @@
 package dev.tidewater.api.spi;
 
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.KeyedFunction;
@@ -218,6 +220,16 @@ public final class Expiry {
         @Override
         public <K, V> void emit(Output<K, V> output, K key, V value) {
             plain.emit(output, key, value);
+        }
+
+        @Override
+        public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
+            plain.emit(output, record);
+        }
+
+        @Override
+        public Optional<InputRecord> inputRecord() {
+            return plain.inputRecord();
         }
 
         @Override

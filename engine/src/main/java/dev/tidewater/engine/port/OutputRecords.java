@@ -1,5 +1,6 @@
 package dev.tidewater.engine.port;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
@@ -16,33 +17,18 @@ import org.jspecify.annotations.Nullable;
  * publishing one is a copy.
  */
 public final class OutputRecords {
+    /** Each is made into objects, and any sender can choose how many there are. */
+    public static final int MOST_INPUT_HEADERS = 10_000;
+
     /** One record, decoded. */
-    public record Entry(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {}
-
-    /** One header of a record. Its bytes must not be changed. */
-    public record Header(String name, byte @Nullable [] bytes) {
-        public Header(String name, String value) {
-            this(name, value.getBytes(StandardCharsets.UTF_8));
-        }
-
-        /** As text. */
-        public String value() {
-            return bytes == null ? "" : new String(bytes, StandardCharsets.UTF_8);
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Header header && name.equals(header.name) && Arrays.equals(bytes, header.bytes);
-        }
-
-        @Override
-        public int hashCode() {
-            return 31 * name.hashCode() + Arrays.hashCode(bytes);
-        }
-
-        @Override
-        public String toString() {
-            return "Header[name=" + name + ", value=" + value() + "]";
+    public record Entry(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {
+        /** What counts towards a topic's limit on one record. */
+        public long bytes() {
+            long bytes = (key == null ? 0L : key.length) + (value == null ? 0 : value.length);
+            for (Header header : headers) {
+                bytes += sizeOf(header);
+            }
+            return bytes;
         }
     }
 
@@ -60,12 +46,26 @@ public final class OutputRecords {
         ByteWriter body = new ByteWriter(256);
         writeField(body, entry.key());
         writeField(body, entry.value());
-        body.writeVarLong(2L * entry.headers().size());
-        for (Header header : entry.headers()) {
-            writeField(body, header.name().getBytes(StandardCharsets.UTF_8));
-            writeField(body, header.bytes());
-        }
+        writeHeaders(body, entry.headers());
         out.writeSized(body.toArray());
+    }
+
+    /** As they follow a value in {@link Records}, where a record with none has no bytes for them. */
+    public static byte[] encodeHeaders(List<Header> headers) {
+        if (headers.isEmpty()) {
+            return new byte[0];
+        }
+        ByteWriter out = new ByteWriter(64);
+        writeHeaders(out, headers);
+        return out.toArray();
+    }
+
+    private static void writeHeaders(ByteWriter out, List<Header> headers) {
+        out.writeVarLong(2L * headers.size());
+        for (Header header : headers) {
+            writeField(out, header.name().getBytes(StandardCharsets.UTF_8));
+            writeField(out, header.bytes());
+        }
     }
 
     /** Changes the value of a record, if it has this key and a value of the same length. Its headers stay. */

@@ -25,9 +25,6 @@ public enum Feature {
     /** No result is written below the floor in its commit, so a finisher trusts that floor across any elections. */
     FIRM_FLOORS(1),
 
-    /** Results carry the job's own headers, and may be tombstones. */
-    WHOLE_RECORDS(1),
-
     /** The control log holds an operator's verdict on a schema id that the job does not know. */
     SCHEMA_VERDICTS(1),
 

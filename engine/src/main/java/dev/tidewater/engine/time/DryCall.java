@@ -1,5 +1,9 @@
 package dev.tidewater.engine.time;
 
+import java.util.function.Supplier;
+import java.util.Optional;
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.ListSpec;
@@ -32,16 +36,18 @@ final class DryCall implements Context {
     }
 
     private final long timestampMillis;
+    private final Supplier<InputRecord> input;
     private long emittedBytes;
     private boolean stopped;
 
-    private DryCall(long timestampMillis) {
+    private DryCall(long timestampMillis, Supplier<InputRecord> input) {
+        this.input = input;
         this.timestampMillis = timestampMillis;
     }
 
     /** Whether the function sends the record to the dead letters before it turns to any state, timer or service. */
-    static <K, V> boolean rejects(Stage<K, V> stage, K key, V value, long timestampMillis) {
-        DryCall call = new DryCall(timestampMillis);
+    static <K, V> boolean rejects(Stage<K, V> stage, K key, V value, long timestampMillis, Supplier<InputRecord> input) {
+        DryCall call = new DryCall(timestampMillis, input);
         try {
             stage.function().process(key, value, call);
             return !call.stopped && call.emittedBytes > Settings.MOST_EVENT_BYTES;
@@ -56,10 +62,28 @@ final class DryCall implements Context {
 
     @Override
     public <K, V> void emit(Output<K, V> output, K key, V value) {
+        if (output.hasEventTime()) {
+            count(WholeRecords.encode(output, key, value, timestampMillis).bytes());
+            return;
+        }
         // A codec may refuse either.
         long bytes = (long) OutputBytes.ofKey(output, key).length
                 + OutputBytes.ofValue(output, value).length
                 + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
+        count(bytes);
+    }
+
+    @Override
+    public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
+        count(WholeRecords.encode(output, record, timestampMillis).bytes());
+    }
+
+    @Override
+    public Optional<InputRecord> inputRecord() {
+        return Optional.of(input.get());
+    }
+
+    private void count(long bytes) {
         // A function may catch the refusal of one record, and go on without it.
         emittedBytes += bytes > OutputLimits.MAX_RECORD_BYTES ? 0 : bytes;
         // No topic's setting lets these pass.

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.time;
 
+import java.util.function.Supplier;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
@@ -76,7 +79,8 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
             V value = length < 0
                     ? null
                     : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
-            return DryCall.rejects(stage, key, value, millis) ? WatermarkRule.NONE : millis;
+            Supplier<InputRecord> input = () -> WholeRecords.read(new Partition(stage.input(), partition), records, index);
+            return DryCall.rejects(stage, key, value, millis, input) ? WatermarkRule.NONE : millis;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return WatermarkRule.NONE;

@@ -186,8 +186,9 @@ final class QueryHandler {
         RangeCache cache = owner.state().cache();
         long nowMillis = workshop.stages().clock().nowMillis();
         long watermark = owner.committedWatermarkOf(key.hash());
-        call.serve(owner.undeclared());
-        workshop.running().enterView(call.partitionOf(key.bytes()), key.bytes());
+        int partition = call.partitionOf(key.bytes());
+        call.serve(partition, owner.undeclared());
+        workshop.running().enterView(partition, key.bytes());
         switch (workshop.running()
                 .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);

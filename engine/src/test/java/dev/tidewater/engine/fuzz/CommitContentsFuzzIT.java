@@ -1,5 +1,6 @@
 package dev.tidewater.engine.fuzz;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.memory.MemoryDisk;
@@ -30,7 +31,7 @@ class CommitContentsFuzzIT extends FuzzTarget {
         }
         ByteWriter outputs = new ByteWriter(64);
         OutputRecords.write(outputs, key, new byte[3]);
-        OutputRecords.write(outputs, new OutputRecords.Entry(null, key, List.of(new OutputRecords.Header("a", "b"))));
+        OutputRecords.write(outputs, new OutputRecords.Entry(null, key, List.of(new Header("a", "b"))));
         return List.of(groups.toArray(), outputs.toArray());
     }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,7 +180,7 @@ public abstract class BasicLogContract extends LogCalls {
         long producer = newProducerId();
         ByteWriter out = new ByteWriter(64);
         OutputRecords.write(
-                out, new OutputRecords.Entry(null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("h", "1"))));
+                out, new OutputRecords.Entry(null, "v".getBytes(UTF_8), List.of(new Header("h", "1"))));
         OutputRecords.write(out, new OutputRecords.Entry("k".getBytes(UTF_8), null, List.of()));
         OutputRecords.write(out, new byte[0], "w".repeat(300).getBytes(UTF_8));
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.KeyGroups;
@@ -80,7 +81,7 @@ class GoldenLayoutsTest {
     void anOutputRecordKeepsItsLayout() {
         byte[] golden = hex("0f 06616e6e 01 02 06776879 086c617465");
         OutputRecords.Entry entry =
-                new OutputRecords.Entry(ANN, null, List.of(new OutputRecords.Header("why", "late")));
+                new OutputRecords.Entry(ANN, null, List.of(new Header("why", "late")));
         ByteWriter written = new ByteWriter(0);
         OutputRecords.write(written, entry);
 

@@ -1,5 +1,6 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record InputSample(Map<String, List<Entry>> topics, long position) {
     public static final InputSample EMPTY = new InputSample(Map.of(), 0);
-
-    /** One record. */
-    public record Entry(byte @Nullable [] key, byte @Nullable [] value) {
-        int bytes() {
-            return (key == null ? 0 : key.length) + (value == null ? 0 : value.length);
-        }
-    }
 
     boolean isEmpty() {
         return topics.isEmpty();

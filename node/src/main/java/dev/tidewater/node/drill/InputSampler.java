@@ -1,5 +1,7 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
@@ -53,7 +55,7 @@ public final class InputSampler implements Supplier<InputSample> {
     }
 
     private InputSample sample(JobStatus status) {
-        Map<String, List<InputSample.Entry>> topics = new HashMap<>();
+        Map<String, List<Entry>> topics = new HashMap<>();
         List<RangeStatus> ranges = status.ranges();
         long position = 0;
         for (JobStatus.Stage stage : status.stages()) {
@@ -67,7 +69,7 @@ public final class InputSampler implements Supplier<InputSample> {
             position += committed.values().stream().mapToLong(Long::longValue).sum();
             List<Integer> indexes = new ArrayList<>(committed.keySet());
             Collections.shuffle(indexes);
-            List<InputSample.Entry> entries = new ArrayList<>();
+            List<Entry> entries = new ArrayList<>();
             for (int index : indexes.subList(0, Math.min(indexes.size(), PARTITIONS_PER_TOPIC))) {
                 Partition partition = new Partition(stage.topic(), index);
                 Set<Long> skipped = status.skipped().stream()
@@ -83,7 +85,7 @@ public final class InputSampler implements Supplier<InputSample> {
         return new InputSample(topics, position);
     }
 
-    private void read(Partition partition, long until, Set<Long> skipped, List<InputSample.Entry> into) {
+    private void read(Partition partition, long until, Set<Long> skipped, List<Entry> into) {
         long offset = this.<Log.Extent>ask(then -> log.estimateExtent(partition, then))
                 .map(extent -> Math.max(extent.start(), until - RECORDS_PER_PARTITION))
                 .orElse(until);
@@ -96,9 +98,10 @@ public final class InputSampler implements Supplier<InputSample> {
                 return;
             }
             for (int i = 0; i < records.count() && records.offsets()[i] < until; i++) {
-                InputSample.Entry entry = new InputSample.Entry(
+                Entry entry = new Entry(
                         copy(records, records.keyStarts()[i], records.keyLengths()[i]),
-                        copy(records, records.valueStarts()[i], records.valueLengths()[i]));
+                        copy(records, records.valueStarts()[i], records.valueLengths()[i]),
+OutputRecords.headersOf(records, i, OutputRecords.MOST_INPUT_HEADERS).orElse(List.of()));
                 bytes += entry.bytes();
                 if (entry.bytes() <= MAX_RECORD_BYTES
                         && !records.isOversized(i)

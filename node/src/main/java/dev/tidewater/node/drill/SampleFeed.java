@@ -1,5 +1,6 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
@@ -35,7 +36,7 @@ final class SampleFeed {
     private static final long LEAP_MILLIS = Duration.ofHours(1).toMillis();
     private static final int RECORDS_PER_TICK = 1000;
 
-    private record Source(Stage<?, ?> stage, LongFunction<InputSample.Entry> entries) {}
+    private record Source(Stage<?, ?> stage, LongFunction<Entry> entries) {}
 
     private final MemoryLog log;
     private final Loop loop;
@@ -61,13 +62,13 @@ final class SampleFeed {
                 .map(stage -> sourceOf(stage, sample.topics().getOrDefault(stage.input(), List.of())))
                 .toList();
         double meanBytes = sample.topics().values().stream()
-                .mapToDouble(entries -> entries.stream().collect(Collectors.averagingInt(InputSample.Entry::bytes)))
+                .mapToDouble(entries -> entries.stream().collect(Collectors.averagingLong(Entry::bytes)))
                 .max()
                 .orElse(0);
         this.weight = 1 + (long) meanBytes / BYTES_PER_RECORD;
     }
 
-    private Source sourceOf(Stage<?, ?> stage, List<InputSample.Entry> entries) {
+    private Source sourceOf(Stage<?, ?> stage, List<Entry> entries) {
         return new Source(
                 stage,
                 number -> entries.isEmpty()
@@ -122,7 +123,7 @@ final class SampleFeed {
 
     private void addNext() {
         Source source = sources.get((int) (next % sources.size()));
-        InputSample.Entry entry = source.entries().apply(next / sources.size());
+        Entry entry = source.entries().apply(next / sources.size());
         Partitioner partitioner = source.stage().partitioner();
         byte[] key = entry.key();
         int index = key == null || partitioner == Partitioner.NONE
@@ -143,13 +144,13 @@ final class SampleFeed {
     private void tick() {
         for (Stage<?, ?> stage : inputs) {
             for (int index = 0; index < partitions; index++) {
-                add(new Partition(stage.input(), index), new InputSample.Entry(null, null));
+                add(new Partition(stage.input(), index), new Entry(null, null, List.of()));
             }
         }
     }
 
-    private void add(Partition partition, InputSample.Entry entry) {
-        log.add(partition, entry.key(), entry.value(), millis);
+    private void add(Partition partition, Entry entry) {
+        log.add(partition, entry, millis);
         unprocessed.merge(partition, 1L, Long::sum);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidewater.node.drill;
 
+import java.util.List;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -59,9 +61,9 @@ final class StandIn {
                 .toList());
     }
 
-    static InputSample.Entry event(long number, long millis) {
+    static Entry event(long number, long millis) {
         long key = number % 16 == 0 ? number / 16 % LARGE_KEYS : number * 7919 % KEYS;
-        return new InputSample.Entry(Codecs.LONG.encode(key), Codecs.LONG.encode(millis));
+        return new Entry(Codecs.LONG.encode(key), Codecs.LONG.encode(millis), List.of());
     }
 
     private static void process(Long key, Long millis, Context context) {

@@ -2,6 +2,7 @@ package dev.tidewater.node.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -34,7 +35,7 @@ class InputSamplerTest {
             InputSample sample = new InputSampler(loop, log, then -> then.accept(Result.ok(committedUpTo(5)))).get();
 
             assertThat(sample.topics().get("clicks"))
-                    .map(InputSample.Entry::value)
+                    .map(Entry::value)
                     .containsExactly(new byte[] {2}, new byte[] {4});
         }
     }

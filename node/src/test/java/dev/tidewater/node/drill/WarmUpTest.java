@@ -3,6 +3,7 @@ package dev.tidewater.node.drill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -126,8 +127,8 @@ class WarmUpTest {
     }
 
     private static InputSample sampleOf(String... pages) {
-        List<InputSample.Entry> entries = Stream.of(pages)
-                .map(page -> new InputSample.Entry(Codecs.STRING.encode("ann"), Codecs.STRING.encode(page)))
+        List<Entry> entries = Stream.of(pages)
+                .map(page -> new Entry(Codecs.STRING.encode("ann"), Codecs.STRING.encode(page), List.of()))
                 .toList();
         return new InputSample(Map.of("clicks", entries), 1);
     }

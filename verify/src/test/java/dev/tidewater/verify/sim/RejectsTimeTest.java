@@ -7,7 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.port.OutputRecords.Header;
+import dev.tidewater.api.Header;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

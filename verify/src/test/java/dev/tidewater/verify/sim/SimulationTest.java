@@ -59,6 +59,15 @@ class SimulationTest {
     }
 
     @Test
+    void headersAndTombstonesComeOnceAndInTheirKeysOrder() {
+        Campaign campaign = Campaign.run(SimulatedJob.WHOLE_RECORDS, 1, 50, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void routineWorkOnBrokersNeedsNoOperator() {
         Campaign campaign = Campaign.run(SimulatedJob.MAINTENANCE, 1, 50, CORES, _ -> {});
 

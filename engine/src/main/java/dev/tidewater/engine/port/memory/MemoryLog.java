@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public class MemoryLog implements Log {
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
-    private record Entry(byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {}
+    private record Entry(byte @Nullable [] key, byte @Nullable [] value, byte[] headers, long timestampMillis) {}
 
     private static final class Shelf {
         final List<Entry> entries = new ArrayList<>();
@@ -70,8 +70,13 @@ public class MemoryLog implements Log {
     }
 
     public long add(Partition partition, byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {
+        return add(partition, new OutputRecords.Entry(key, value, List.of()), timestampMillis);
+    }
+
+    public long add(Partition partition, OutputRecords.Entry record, long timestampMillis) {
         Shelf shelf = shelf(partition);
-        shelf.entries.add(new Entry(key, value, timestampMillis));
+        byte[] headers = OutputRecords.encodeHeaders(record.headers());
+        shelf.entries.add(new Entry(record.key(), record.value(), headers, timestampMillis));
         shelf.waitingReads.forEach(read -> loop.schedule(0, read));
         shelf.waitingReads.clear();
         return shelf.end() - 1;
@@ -178,7 +183,7 @@ public class MemoryLog implements Log {
     }
 
     protected void keep(Partition partition, OutputRecords.Entry record) {
-        add(partition, record.key(), record.value(), loop.wallMillis());
+        add(partition, record, loop.wallMillis());
     }
 
     @Override
@@ -366,6 +371,7 @@ public class MemoryLog implements Log {
         int[] keyLengths = new int[most];
         int[] valueStarts = new int[most];
         int[] valueLengths = new int[most];
+        int[] headerLengths = new int[most];
         ByteWriter data = new ByteWriter(4096);
         int count = 0;
         for (; count < most && data.size() < maxBytes; count++) {
@@ -378,6 +384,8 @@ public class MemoryLog implements Log {
             valueStarts[count] = data.size();
             valueLengths[count] =
                     entry.value() == null ? -1 : data.write(entry.value()).size() - valueStarts[count];
+            headerLengths[count] = entry.headers().length;
+            data.write(entry.headers());
         }
         return new Records(
                 count,
@@ -389,6 +397,6 @@ public class MemoryLog implements Log {
                 valueStarts,
                 valueLengths,
                 offset + count,
-                shelf.end());
+                shelf.end(), Records.NO_EPOCH, List.of(), 0, List.of(), Records.Seal.NONE, headerLengths);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
@@ -52,12 +53,7 @@ final class Emissions {
 
     /** @param keyIsHot whether an upsert is likely to be replaced within its commit, so that encoding is best put off */
     <K, V> void add(Output<K, V> output, K key, V value, long timestampMillis, boolean keyIsHot) {
-        int place = outputs.indexOf(output);
-        if (place < 0) {
-            throw new IllegalArgumentException(
-                    "stage " + stage.name() + " emits to " + output.topic() + " but does not list it in writing(...)");
-        }
-        int index = outputPlaces[place];
+        int index = placeOf(output);
         byte[] keyBytes = OutputBytes.ofKey(output, key);
         Unencoded<V> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
         int maxBytes = maxRecordBytes.applyAsInt(index);
@@ -74,8 +70,28 @@ final class Emissions {
         }
     }
 
+    void addWhole(Output<?, ?> output, OutputRecords.Entry entry) {
+        int index = placeOf(output);
+        int maxBytes = maxRecordBytes.applyAsInt(index);
+        long bytes = entry.bytes();
+        if (bytes > maxBytes) {
+            throw tooLarge(output, bytes, maxBytes);
+        }
+        keep(new Emitted.Whole(index, entry), (int) bytes + ResultIds.bytesIn(output));
+    }
+
+    /** Among the job's outputs. */
+    private int placeOf(Output<?, ?> output) {
+        int place = outputs.indexOf(output);
+        if (place < 0) {
+            throw new IllegalArgumentException(
+                    "stage " + stage.name() + " emits to " + output.topic() + " but does not list it in writing(...)");
+        }
+        return outputPlaces[place];
+    }
+
     /** A record that no setting would let pass is a bad one between stages or for a huge key, since any sender can cause it. */
-    private RuntimeException tooLarge(Output<?, ?> output, int bytes, int maxBytes) {
+    private RuntimeException tooLarge(Output<?, ?> output, long bytes, int maxBytes) {
         String what = "a record of " + bytes + " bytes is too large for " + output.topic();
         if (bytes <= OutputLimits.MAX_RECORD_BYTES) {
             return new IllegalArgumentException(

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.time.WholeRecords;
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -76,6 +79,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     private final Stage<K, V> stage;
+    private final JobTopology layout;
     private final StageIds partitionIds;
     private final boolean hasEventTime;
 
@@ -95,6 +99,7 @@ public final class JobCall<K, V> implements Context {
 
     private LoadedPages loaded = LoadedPages.NONE;
     private boolean pinning;
+    private int partition;
     private UndeclaredStates.@Nullable OfRange undeclared;
 
     /** Set once this attempt has been refused a state. It then fails, whatever the job makes of the exception. */
@@ -124,6 +129,7 @@ public final class JobCall<K, V> implements Context {
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
+        this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
@@ -136,7 +142,8 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** Says which range its next calls are for. */
-    public void serve(UndeclaredStates.OfRange ofRange) {
+    public void serve(int inPartition, UndeclaredStates.OfRange ofRange) {
+        partition = inPartition;
         undeclared = ofRange;
     }
 
@@ -307,9 +314,32 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
         parking.requireItsThread();
+        if (output.hasEventTime()) {
+            emissions.addWhole(output, WholeRecords.encode(output, key, value, timestampMillis));
+        } else {
         // Unencoded values are counted at their most, so only the first few are left so.
         emissions.add(output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
-        // The exact limit is checked at the end. This only stops a call before it fills the heap.
+        }
+        limitEmissions();
+    }
+
+    @Override
+    public <OK, OV> void emit(Output<OK, OV> output, OutputRecord<OK, OV> record) {
+        parking.requireItsThread();
+        emissions.addWhole(output, WholeRecords.encode(output, record, timestampMillis));
+        limitEmissions();
+    }
+
+    @Override
+    public Optional<InputRecord> inputRecord() {
+        parking.requireItsThread();
+        return timer != null || stage.isInternal()
+                ? Optional.empty()
+                : Optional.of(WholeRecords.read(layout.locate(partition), Objects.requireNonNull(records), index));
+    }
+
+    /** The exact limit is checked at the end. This only stops a call before it fills the heap. */
+    private void limitEmissions() {
         if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
             throw tooLarge();
         }

@@ -83,7 +83,7 @@ public final class Stages {
         Pool pool = pools.get(layout.stageOf(partition));
         JobCall<?, ?> call =
                 pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
-        call.serve(ofRange);
+        call.serve(partition, ofRange);
         return call;
     }
 

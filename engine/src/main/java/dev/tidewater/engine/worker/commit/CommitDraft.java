@@ -162,6 +162,7 @@ public final class CommitDraft {
                     boolean overtakes = keysAreOwn(output, key, eventKey) && mayOvertake(output, upsert);
                     yield add(output, key, value, overtakes ? upsert : settle(upsert));
                 }
+                case Emitted.Whole record -> addWhole(record, eventKey, upsert);
             };
         }
         return upsert;
@@ -243,14 +244,37 @@ public final class CommitDraft {
         if (upserts && upsert >= 0 && !sharedKeyTopics.get(topic.id()) && replace(topic, upsert, key, value)) {
             return upsert;
         }
-        int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+        int partition = partitionOf(key, topic);
         OutputBuffer buffer = buffer(topic, partition);
-        long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+        long place = placeOf(topic, partition);
         int position = buffer.add(key, value);
         bytes += buffer.size() - position;
         if (upserts) {
             return place | position;
         }
+        return unlessIn(place, upsert);
+    }
+
+    private long addWhole(Emitted.Whole record, byte[] eventKey, long upsert) {
+        byte[] key = Objects.requireNonNull(record.entry().key());
+        boolean overtakes = keysAreOwn(record.output(), key, eventKey) && mayOvertake(record.output(), upsert);
+        long earlier = overtakes ? upsert : settle(upsert);
+        Topic topic = topicOfOutput.get(record.output());
+        int partition = partitionOf(key, topic);
+        add(topic, partition, record.entry());
+        return unlessIn(placeOf(topic, partition), earlier);
+    }
+
+    private static int partitionOf(byte[] key, Topic topic) {
+        return Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+    }
+
+    private long placeOf(Topic topic, int partition) {
+        return ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+    }
+
+    /** An upsert may not be replaced once its key has put another kind of record behind it in the same buffer. */
+    private static long unlessIn(long place, long upsert) {
         return upsert >>> Integer.SIZE == place >>> Integer.SIZE ? -1 : upsert;
     }
 

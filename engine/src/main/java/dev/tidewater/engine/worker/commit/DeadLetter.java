@@ -2,7 +2,7 @@ package dev.tidewater.engine.worker.commit;
 
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.port.OutputRecords.Header;
+import dev.tidewater.api.Header;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,9 +27,6 @@ record DeadLetter(
         int valueBytes,
         Optional<List<Header>> ownHeaders,
         long timestampMillis) {
-    /** Each is made into objects, and any sender can choose how many there are. */
-    static final int MOST_OWN_HEADERS = 10_000;
-
     private static final int MAX_REASON_CHARS = 1000;
 
     /** A record's own header must not pass for one of these, as it would if a dead letter is sent again. */

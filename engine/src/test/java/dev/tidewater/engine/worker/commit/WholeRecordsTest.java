@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
@@ -34,6 +35,18 @@ class WholeRecordsTest {
                     .extracting(WholeRecordsTest::valueOf)
                     .isEqualTo(length == 1 ? List.of(second) : List.of("a", second));
         }
+    }
+
+    @Test
+    void anUpsertDoesNotPassATombstoneThatAnotherKeysEventWroteForIt() {
+        OneCommit commit = new OneCommit(LATEST);
+        CachedKey key = commit.newKey("key");
+
+        commit.accept(key, context -> context.emit(LATEST, "key", "a"));
+        commit.accept(commit.newKey("other"), context -> context.emit(LATEST, OutputRecord.tombstone("key")));
+        commit.accept(key, context -> context.emit(LATEST, "key", "b"));
+
+        assertThat(sealed(commit)).extracting(WholeRecordsTest::valueOf).containsExactly("a", "tombstone", "b");
     }
 
     private static String valueOf(Entry record) {

@@ -2,7 +2,7 @@ package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.port.OutputRecords.Header;
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.verify.sim.world.Coverage;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ public final class IdReader {
         return record.headers().reversed().stream()
                 .filter(header -> header.name().equals(Output.ID_HEADER))
                 .findFirst()
-                .map(Header::value)
+                .map(Header::text)
                 .filter(id -> isRepeat(partition, id))
                 .isPresent();
     }

@@ -2,7 +2,7 @@ package dev.tidewater.verify.sim.jobs;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.port.OutputRecords.Header;
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.verify.sim.jobs.Ledger.Line;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.Place;
@@ -54,7 +54,7 @@ public sealed interface LedgerResult {
     private static long number(Entry record, String header) {
         return record.headers().stream()
                 .filter(candidate -> candidate.name().equals(header))
-                .map(Header::value)
+                .map(Header::text)
                 .map(Long::parseLong)
                 .findFirst()
                 .orElseThrow(() -> new Violation("P1", "a dead letter has no header " + header));

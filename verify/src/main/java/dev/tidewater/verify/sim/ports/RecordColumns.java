@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.ports;
 
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Flaws;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Records;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordColumns {
     private static final int PADDING = 3;
 
-    private record Row(long offset, long millis, Entry entry) {}
+    private record Row(long offset, long millis, Entry entry, byte[] headers) {}
 
     private final List<Row> rows = new ArrayList<>();
     final Flaws flaws = new Flaws();
@@ -19,12 +20,13 @@ final class RecordColumns {
 
     /** Returns false, and adds nothing, if the record is not the first and does not fit. */
     boolean add(long offset, long millis, Entry entry, int maxBytes) {
-        int size = Math.max(length(entry.key()), 0) + Math.max(length(entry.value()), 0) + 2 * PADDING;
+        byte[] headers = OutputRecords.encodeHeaders(entry.headers());
+        int size = headers.length + Math.max(length(entry.key()), 0) + Math.max(length(entry.value()), 0) + 2 * PADDING;
         if (!rows.isEmpty() && bytes + size > maxBytes) {
             return false;
         }
         bytes += size;
-        return rows.add(new Row(offset, millis, entry));
+        return rows.add(new Row(offset, millis, entry, headers));
     }
 
     Records finish(long nextOffset, long endOffset, int leaderEpoch) {
@@ -40,7 +42,7 @@ final class RecordColumns {
                 new int[room],
                 nextOffset,
                 endOffset,
-                leaderEpoch);
+                leaderEpoch, List.of(), 0, List.of(), Records.Seal.NONE, new int[room]);
         int at = PADDING;
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
@@ -52,6 +54,9 @@ final class RecordColumns {
             records.valueStarts()[i] = at;
             records.valueLengths()[i] = length(row.entry.value());
             at = copy(row.entry.value(), records.data(), at);
+            records.headerLengths()[i] = row.headers.length;
+            // Headers follow their value with no gap.
+            at = copy(row.headers, records.data(), at - PADDING);
         }
         return flaws.addTo(records);
     }

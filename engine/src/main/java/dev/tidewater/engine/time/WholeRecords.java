@@ -1,0 +1,59 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Header;
+import dev.tidewater.api.InputRecord;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the records that a call reads and writes with their headers. A {@link DryCall} must see and refuse just what a real call does. */
+public final class WholeRecords {
+    private WholeRecords() {}
+
+    public static InputRecord read(Partition partition, Records records, int index) {
+        List<Header> headers = OutputRecords.headersOf(records, index, OutputRecords.MOST_INPUT_HEADERS)
+                .orElseThrow(() -> new BadRecordException(
+                        "its headers are malformed, or more than " + OutputRecords.MOST_INPUT_HEADERS));
+        return new InputRecord(
+                partition.topic(), partition.index(), records.offsets()[index], records.timestamps()[index], headers);
+    }
+
+    /** A null value is left to the codec here, as in any output. */
+    public static <K, V> Entry encode(Output<K, V> output, K key, V value, long eventMillis) {
+        return entry(output, key, OutputBytes.ofValue(output, value), List.of(), eventMillis);
+    }
+
+    public static <K, V> Entry encode(Output<K, V> output, OutputRecord<K, V> record, long eventMillis) {
+        if (output.isInternal()) {
+            throw new IllegalArgumentException("'" + output.topic() + "' lies between stages, so it takes no headers"
+                    + " or tombstones; emit a key and a value that holds what the next stage needs");
+        }
+        V value = record.value();
+        byte[] valueBytes = value == null ? null : OutputBytes.ofValue(output, value);
+        return entry(output, record.key(), valueBytes, record.headers(), eventMillis);
+    }
+
+    private static <K> Entry entry(
+            Output<K, ?> output, K key, byte @Nullable [] value, List<Header> given, long eventMillis) {
+        List<Header> headers = new ArrayList<>(given.size() + 1);
+        for (Header header : given) {
+            if (!header.name().startsWith(OutputRecord.RESERVED_PREFIX)) {
+                // The job may use its array again before this call takes effect.
+                byte[] bytes = header.bytes();
+                headers.add(bytes == null ? header : new Header(header.name(), bytes.clone()));
+            }
+        }
+        if (output.hasEventTime() && eventMillis != EventTime.NO_TIMESTAMP) {
+            headers.add(new Header(Output.EVENT_TIME_HEADER, Long.toString(eventMillis)));
+        }
+        return new Entry(OutputBytes.ofKey(output, key), value, headers);
+    }
+}
