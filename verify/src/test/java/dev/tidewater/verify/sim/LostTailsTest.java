@@ -275,7 +275,7 @@ class LostTailsTest extends StagedCounts {
         // A leader that has fenced the producer would refuse the batch.
         output().electUncleanly(0, (_, _) -> {});
         wake.run();
-        heldBatches.getFirst().call();
+        deliverTheHeldResult();
         pass(120);
 
         assertRightOrUnhealthy(3);
@@ -400,6 +400,22 @@ class LostTailsTest extends StagedCounts {
         assertRefusedAfterThePause(paused, () -> truncateJournals(kept));
     }
 
+    @Test
+    void aLostResultThatHadNotLeftItsWorkerIsNotSentToANewLeader() throws Exception {
+        Machine paused = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        Runnable wake = paused.loop().pause();
+        cutJournalsBackTo(kept);
+        pass(15);
+
+        output().electUncleanly(0, (_, _) -> {});
+        wake.run();
+        heldBatches.getFirst().call();
+        pass(120);
+
+        assertRight(3);
+    }
+
     /** The held result was on its way to a broker that did not lead during the failover, and so knows of no fence. */
     @Test
     void aLostResultThatIsHeldUpUntilItsOutputHasAnotherLeaderIsNotDoubled() throws Exception {
@@ -509,7 +525,7 @@ class LostTailsTest extends StagedCounts {
         // A leader that has fenced the producer would refuse the batch.
         output().electUncleanly(0, (_, _) -> {});
         wake.run();
-        heldBatches.getFirst().call();
+        deliverTheHeldResult();
         pass(120);
 
         assertRightOrUnhealthy(3);

@@ -40,6 +40,8 @@ class WipedOutputTest extends StagedCounts {
     void start() {
         cluster.kafka().setMostStampAgeMillis(300_000);
         cluster.tap((_, ports) -> holding(ports));
+        // The job never lets a topic take stamps for longer than a quarter of this.
+        only(COUNTS.topic()).setProducerExpiryMillis(86_400_000);
         startAndCountTwo();
     }
 
