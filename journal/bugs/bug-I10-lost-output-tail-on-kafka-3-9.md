@@ -1,6 +1,6 @@
 # I10. On Kafka 3.9 an output's lost tail could go unreported
 
-**Open.** Rank 3, lost data. On Kafka 3.9, if an output's only copy loses results of an earlier build, and that build or another program writes past them before this build first looks, `status` may not report that they are gone. No fix is possible, since nothing recorded what was there. Use Kafka 4.4, or give outputs three replicas.
+**Fixed.** Rank 3, lost data. On Kafka 3.9, `status` did not always report that an output's only copy had lost results. What could not be mended concerned only running jobs of builds before `f82a90be`, and [those are not taken over any more](#how-it-was-closed).
 
 ## How it showed
 Found during the fix of K51; whether by its developer or by a reviewer is not recorded.
@@ -51,3 +51,10 @@ Once the term has ended and its journal is trimmed, the control log and the outp
 The same holds for the results of release 0.1, which made no receipts at all. `EarlierReceiptsTest.aStrangersRecordDoesNotHideALossFromBeforeTheFirstLook` stages the second run, and is expected to fail.
 
 A new tester, on real processes, upgraded a job on three brokers of Kafka 3.9, and met no stall. Receipts that name no batch were not staged.
+
+## How it was closed
+Jobs of builds before `f82a90be` move by savepoint, and a job from a savepoint inherits no receipts. So `EarlierReceipts`, which stood before every join and every fence, was deleted with its six tests,
+its field in the control log, and the reader of control format 6. A log that `f82a90be` wrote on Kafka 3.9 has that field in an otherwise empty `TailsLeft`, and readers skip it.
+`OldSavepointsTest` checks that the control logs of `938f2d33` and `6bfbb9f` are refused with the way on.
+
+Builds between `35e0f0c4` and `f82a90be` wrote the same format as `f82a90be`, so their logs cannot be told from its logs and are not refused. None of them was released.

@@ -87,15 +87,21 @@ class OldSavepointsTest {
                 .hasMessageContainingAll("cannot start from savepoint", "--same-fields as-of");
     }
 
-    @Test
-    void aJobThatTheFirstReleaseCreatedIsRefusedAndNotTakenForANewOne() {
-        byte[] claim = HexFormat.of().parseHex("0503e2b81c0e3132372e302e302e313a373430302bd256b1");
-        Cluster.Past createdByFirstRelease = (_, log) -> {
+    /** The first record of a control log, as 938f2d33 and 6bfbb9f write it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0503e2b81c0e3132372e302e302e313a373430302bd256b1",
+                "06010a0e3132372e302e302e313a37343030002dd2dc16"
+            })
+    void aRunningJobFromBeforeF82a90beIsRefusedAndNotTakenForANewOne(String firstRecord) {
+        byte[] claim = HexFormat.of().parseHex(firstRecord);
+        Cluster.Past createdEarlier = (_, log) -> {
             log.add(new Partition(new Topics("test").control(), 0), null, claim);
             return Optional.empty();
         };
 
-        assertThatThrownBy(() -> new JobHarness(OldSavepointsTest::job, Disruption.NONE, 1, createdByFirstRelease))
+        assertThatThrownBy(() -> new JobHarness(OldSavepointsTest::job, Disruption.NONE, 1, createdEarlier))
                 .isInstanceOf(UnsupportedFormatException.class)
                 .hasMessageContaining("take a savepoint with the earlier one, and start a new job from that");
     }

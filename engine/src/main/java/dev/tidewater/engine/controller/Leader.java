@@ -17,7 +17,6 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
-import dev.tidewater.engine.controller.remedies.EarlierReceipts;
 import dev.tidewater.engine.controller.remedies.FeatureLevelRaiser;
 import dev.tidewater.engine.controller.remedies.HungCalls;
 import dev.tidewater.engine.controller.remedies.JournalReplacer;
@@ -78,8 +77,6 @@ final class Leader implements RpcEndpoint.Handler {
     private final ControlCopies copies;
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
-
-    private final EarlierReceipts earlierReceipts;
     private final LostTails lostTails;
     private final RepeatedResults repeats;
     private final StatusBuilder overview;
@@ -118,8 +115,7 @@ final class Leader implements RpcEndpoint.Handler {
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
-        this.earlierReceipts = new EarlierReceipts(context);
-        this.lostTails = new LostTails(context, closingTerms, earlierReceipts);
+        this.lostTails = new LostTails(context, closingTerms);
         this.repeats = new RepeatedResults(context);
         this.levels = new FeatureLevelRaiser(context, controllers, copies);
         this.remedies = new Remedies(
@@ -150,7 +146,6 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onTick(replies::tick);
         parts.onTick(closingTerms::tick);
         parts.onTick(remedies::tick);
-        parts.onStart(earlierReceipts::start).onTick(earlierReceipts::tick);
         parts.onStart(lostTails::start).onTick(lostTails::tick).reporting(lostTails::problems);
         parts.reporting(audit::problems);
         parts.onStart(copies::start);
@@ -202,7 +197,7 @@ final class Leader implements RpcEndpoint.Handler {
             case Message.Join join
             when !join.job().equals(context.topics().job()) ->
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
-            case Message.Join _ when !hasJournal() || decisions.isBacklogged() || !earlierReceipts.areNamed() -> {}
+            case Message.Join _ when !hasJournal() || decisions.isBacklogged() -> {}
             case Message.Join join -> {
                 closingTerms.onJoin(join);
                 admissions.consider(join).ifPresent(assignments::resend);
@@ -342,7 +337,7 @@ final class Leader implements RpcEndpoint.Handler {
                         from,
                         new TermCloser.LastHeard(commits, roster.isSeenGone(member.term())),
                         (closings, fenceOffset) -> end(member, closings, fenceOffset)));
-        earlierReceipts.whenNamed(() -> decisions.whenDurable(close));
+        decisions.whenDurable(close);
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {

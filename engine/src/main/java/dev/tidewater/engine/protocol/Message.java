@@ -18,8 +18,8 @@ public sealed interface Message {
     WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 8);
 
     /**
-     * The sender's job, on all that a controller would otherwise take from anybody. An older build names none, nor does a client
-     * that is no node. What a controller sends is bound to a worker's nonce or to the job's instance.
+     * The sender's job, on all that a controller would otherwise take from anybody. A client that is no node
+     * names none. What a controller sends is bound to a worker's nonce or to the job's instance.
      */
     default Optional<JobId> sender() {
         return Optional.empty();
@@ -142,12 +142,7 @@ public sealed interface Message {
             @Field(4) String frame,
             @Field(5) Optional<Epoch> newestEpoch,
             @Field(6) Optional<JobId> sender)
-            implements Notice {
-        /** As an older build sends it. */
-        public Stuck(String job, String worker, Optional<CallSite> site, String frame, Optional<Epoch> newestEpoch) {
-            this(job, worker, site, frame, newestEpoch, Optional.empty());
-        }
-    }
+            implements Notice {}
 
     /**
      * Worker to every controller, before each {@link Join}: the last process in its directory ended in a call.

@@ -13,12 +13,6 @@ import java.util.zip.CRC32C;
 public final class WireFormat<T> {
     /** Rewrites the body of an earlier version as one of this version. */
     public interface Upgrade {
-        /** For a version that was raised only to keep older readers out. */
-        Upgrade UNCHANGED = (in, out) -> {
-            int length = in.remaining();
-            out.write(in.array(), in.skip(length), length);
-        };
-
         void rewrite(ByteReader in, ByteWriter out);
     }
 

@@ -137,7 +137,12 @@ class RemediesTogetherTest extends StagedJob {
 
     private void reportStuck(Network network, Epoch newest) {
         Message report = new Message.Stuck(
-                Cluster.TOPICS.job(), "stuck", Optional.of(siteAt(3)), "a frame", Optional.of(newest));
+                Cluster.TOPICS.job(),
+                "stuck",
+                Optional.of(siteAt(3)),
+                "a frame",
+                Optional.of(newest),
+                Optional.empty());
         cluster.controllers()
                 .forEach(controller ->
                         network.send(controller.address(0), Network.Lane.URGENT, Message.FORMAT.encode(report)));

@@ -97,8 +97,8 @@ class StuckWorkersTest {
 
     private void report(Network network) {
         for (String id : stuck) {
-            Message report =
-                    new Message.Stuck(Cluster.TOPICS.job(), id, Optional.of(site), "a frame", Optional.empty());
+            Message report = new Message.Stuck(
+                    Cluster.TOPICS.job(), id, Optional.of(site), "a frame", Optional.empty(), Optional.empty());
             cluster.controllers()
                     .forEach(controller ->
                             network.send(controller.address(0), Network.Lane.URGENT, Message.FORMAT.encode(report)));

@@ -177,23 +177,18 @@ public sealed interface ControlEvent {
             @Field(90) List<Partition> unsurveyed,
             @Field(91) List<Partition> surveyed,
             @Field(155) List<LateEnds> late,
-            @Field(156) List<Term> noLongerLate,
-            @Field(value = 157, optional = true) boolean receiptsAreNamed)
+            @Field(156) List<Term> noLongerLate)
             implements OfTails {
         public TailsLeft(
                 List<Receipt> receipts,
                 List<LoggedTails.Unchecked> unchecked,
                 List<Partition> unsurveyed,
                 List<Partition> surveyed) {
-            this(receipts, unchecked, unsurveyed, surveyed, List.of(), List.of(), false);
+            this(receipts, unchecked, unsurveyed, surveyed, List.of(), List.of());
         }
 
         public static TailsLeft ofNoLongerLate(Term term) {
-            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(term), false);
-        }
-
-        public static TailsLeft ofNamedReceipts() {
-            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), true);
+            return new TailsLeft(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(term));
         }
 
         public TailsLeft(List<Receipt> receipts, List<LoggedTails.Unchecked> unchecked) {

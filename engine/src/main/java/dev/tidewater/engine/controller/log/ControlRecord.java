@@ -11,9 +11,7 @@ import java.util.Map;
 
 /** One record of the control log. */
 public sealed interface ControlRecord {
-    /** Version 6 has the same layout. But a controller of that version would skip a job's stop, and so let the job go on. */
-    WireFormat<ControlRecord> FORMAT =
-            WireFormat.leveled(ControlRecord.class, 7, Map.of(6, WireFormat.Upgrade.UNCHANGED));
+    WireFormat<ControlRecord> FORMAT = WireFormat.leveled(ControlRecord.class, 7, Map.of());
 
     /** Fences every earlier leader. Its offset is the generation of the records that may follow. */
     @Case(1)

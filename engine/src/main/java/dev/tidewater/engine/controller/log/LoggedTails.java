@@ -49,8 +49,7 @@ public final class LoggedTails {
             @Field(5) List<LostCommits> lostCommits,
             @Field(6) List<Term> acceptedTerms,
             @Field(90) List<Partition> unsurveyed,
-            @Field(155) List<LateEnds> late,
-            @Field(value = 157, optional = true) boolean receiptsAreNamed) {}
+            @Field(155) List<LateEnds> late) {}
 
     /** A restatement holds them all, in one record. */
     private static final int MOST_UNCHECKED = 4_096;
@@ -69,7 +68,6 @@ public final class LoggedTails {
     private final List<LostCommits> lostCommits = new ArrayList<>();
     private final Set<Term> acceptedTerms = new LinkedHashSet<>();
     private final Set<Partition> unsurveyed = new LinkedHashSet<>();
-    private boolean receiptsAreNamed;
 
     static LoggedTails of(Restated restated) {
         LoggedTails tails = new LoggedTails();
@@ -81,7 +79,6 @@ public final class LoggedTails {
         tails.acceptedTerms.addAll(restated.acceptedTerms());
         tails.unsurveyed.addAll(restated.unsurveyed());
         restated.late().forEach(tails::addLate);
-        tails.receiptsAreNamed = restated.receiptsAreNamed();
         return tails;
     }
 
@@ -94,8 +91,7 @@ public final class LoggedTails {
                 lostCommits(),
                 List.copyOf(acceptedTerms),
                 unsurveyed(),
-                LateEnds.pack(late()),
-                receiptsAreNamed);
+                LateEnds.pack(late()));
     }
 
     void apply(ControlEvent.OfTails event) {
@@ -107,7 +103,6 @@ public final class LoggedTails {
                 left.surveyed().forEach(unsurveyed::remove);
                 left.late().forEach(this::addLate);
                 left.noLongerLate().forEach(late::remove);
-                receiptsAreNamed |= left.receiptsAreNamed();
             }
             case ControlEvent.ReceiptSuperseded superseded -> {
                 receipts.remove(superseded.receipt());
@@ -145,11 +140,6 @@ public final class LoggedTails {
     /** Those of terms that have ended. */
     public List<Receipt> receipts() {
         return receipts.all();
-    }
-
-    /** Whether a leader has found the batches of the receipts that an earlier build made. */
-    public boolean areReceiptsNamed() {
-        return receiptsAreNamed;
     }
 
     public boolean isWatched(Receipt receipt) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * An open term.
  *
  * @param resumptions oldest first
- * @param timeoutMillis the worker's own failure timeout, or 0 if it did not say
+ * @param timeoutMillis the worker's own failure timeout
  */
 public record Member(
         @Field(1) Admission admission,

@@ -216,8 +216,7 @@ final class TailCheck {
                 : List.of();
         if (!unwatched.isEmpty() || !unchecked.isEmpty() || !late.isEmpty()) {
             context.decisions()
-                    .decide(new ControlEvent.TailsLeft(
-                            unwatched, unchecked, List.of(), List.of(), late, List.of(), false));
+                    .decide(new ControlEvent.TailsLeft(unwatched, unchecked, List.of(), List.of(), late, List.of()));
         }
     }
 

@@ -37,7 +37,6 @@ public final class LostTails implements TruncationMonitor.Holder {
 
     private final LeaderContext context;
     private final ClosingTerms closingTerms;
-    private final EarlierReceipts earlier;
     private final ExcessSearches searches;
     private final StampLifetimes lifetimes;
     private final Set<LoggedTails.Unchecked> checking = new HashSet<>();
@@ -53,10 +52,9 @@ public final class LostTails implements TruncationMonitor.Holder {
 
     private final Set<Partition> surveying = new HashSet<>();
 
-    public LostTails(LeaderContext context, ClosingTerms closingTerms, EarlierReceipts earlier) {
+    public LostTails(LeaderContext context, ClosingTerms closingTerms) {
         this.context = context;
         this.closingTerms = closingTerms;
-        this.earlier = earlier;
         this.searches = new ExcessSearches(context.ports());
         this.lifetimes = new StampLifetimes(context.ports().log());
     }
@@ -97,16 +95,6 @@ public final class LostTails implements TruncationMonitor.Holder {
     }
 
     public List<String> problems() {
-        Stream<String> wait = earlier.findAwaited().stream()
-                .map(partition ->
-                        "no worker is admitted or replaced until the controller has checked what an earlier build had"
-                                + " published, and it waits for " + partition
-                                + ". It goes on by itself once that answers."
-                                + " To risk a loss of results that is not reported instead, run " + COMMAND);
-        return Stream.concat(wait, describeLosses().stream()).toList();
-    }
-
-    private List<String> describeLosses() {
         return Stream.concat(
                         tails().lostCommits().stream()
                                 .map(loss -> describe(loss)
@@ -137,19 +125,11 @@ public final class LostTails implements TruncationMonitor.Holder {
                 term -> losses.add(
                         "The failover of " + context.state().member(term).id()
                                 + " stops waiting for the outputs. If its journal has lost commits, their results are published twice."));
-        boolean endsTheWait = earlier.findAwaited().isPresent();
-        if (endsTheWait) {
-            losses.add(
-                    "The job stops waiting to check what an earlier build had published. A loss of those results may go unreported.");
-        }
         return losses.isEmpty()
                 ? new Assessment.Refused("no output or journal is known to have lost its tail; see 'tidewater status'")
-                : new Assessment.Possible(String.join("\n", losses) + "\nAll state is kept.", () -> {
-                    context.decisions().decide(new ControlEvent.LossesAccepted(inDoubt));
-                    if (endsTheWait) {
-                        earlier.end();
-                    }
-                });
+                : new Assessment.Possible(
+                        String.join("\n", losses) + "\nAll state is kept.",
+                        () -> context.decisions().decide(new ControlEvent.LossesAccepted(inDoubt)));
     }
 
     private static String describe(LoggedTails.LostCommits loss) {

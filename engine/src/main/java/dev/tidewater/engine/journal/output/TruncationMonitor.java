@@ -135,7 +135,7 @@ public final class TruncationMonitor {
         }
     }
 
-    /** For one from an earlier build. The check comes second, so that a batch from after a loss that an epoch shows is never taken for the receipt's. */
+    /** For one from before any broker was known to be old. The check comes second, so that a batch from after a loss that an epoch shows is never taken for the receipt's. */
     private void nameBatch(Receipt receipt) {
         ports.log().findBatchOf(receipt, result -> {
             if (result instanceof Result.Ok<Optional<Receipt.Batch>>(Optional<Receipt.Batch> batch)

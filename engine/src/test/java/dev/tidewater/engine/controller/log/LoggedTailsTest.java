@@ -22,7 +22,7 @@ class LoggedTailsTest {
         int terms = 0;
         while (tails.hasRoomForLate(PARTITIONS)) {
             List<LateEnds> late = LateEnds.pack(endsOf(new Term(++terms)));
-            tails.apply(new ControlEvent.TailsLeft(List.of(), List.of(), List.of(), List.of(), late, List.of(), false));
+            tails.apply(new ControlEvent.TailsLeft(List.of(), List.of(), List.of(), List.of(), late, List.of()));
         }
 
         WireFormat<LoggedTails.Restated> format = new WireFormat<>(LoggedTails.Restated.class, 1);
