@@ -14,6 +14,9 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,19 +97,24 @@ public final class LostTails implements TruncationMonitor.Holder {
         context.decisions().decide(new ControlEvent.ReceiptSuperseded(receipt, renewed));
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return Stream.concat(
                         tails().lostCommits().stream()
-                                .map(loss -> describe(loss)
-                                        + (context.state().hasEnded(loss.term())
-                                                ? ". Those results have been published again. To clear this, run "
-                                                        + COMMAND
-                                                : ". Its ranges are down, since their next owners would publish those results again."
-                                                        + " To go on all the same, run " + COMMAND)),
+                                .map(loss -> KafkaProblem.JOURNAL_TAIL_LOST.of(
+                                        loss.worker(),
+                                        describe(loss)
+                                                + (context.state().hasEnded(loss.term())
+                                                        ? ". Those results have been published again. To clear this, run "
+                                                                + COMMAND
+                                                        : ". Its ranges are down, since their next owners would publish those results again."
+                                                                + " To go on all the same, run " + COMMAND))),
                         describeOutputs().stream()
-                                .map(loss -> loss
-                                        + ". Only a job that starts from an earlier savepoint can write them again."
-                                        + " To clear this, run " + COMMAND))
+                                .map(loss -> OutputProblem.OUTPUT_TAIL_LOST.of(
+                                        tails().lostOutputs().getFirst().partition(),
+                                        loss
+                                                + ". Only a job that starts from an earlier savepoint can write them again."
+                                                + " To clear this, run " + COMMAND)))
+                .map(problem -> problem.withRemedy(Problem.ACCEPT_LOSS))
                 .toList();
     }
 
