@@ -9,6 +9,9 @@ import dev.tidewater.api.ValueSpec;
  * meter's value rather than in the map, and had a second value into which it read history ahead.
  */
 final class FirstVersion {
+    /** That version gave its layout no name. It has three cached numbers, which are not written again. */
+    static final String METER_FORMAT = "meter/1";
+
     static final ValueSpec<byte[]> OUTLOOK = new ValueSpec<>("outlook", Codecs.BYTES);
 
     private FirstVersion() {}

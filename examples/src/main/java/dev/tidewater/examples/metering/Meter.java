@@ -1,6 +1,7 @@
 package dev.tidewater.examples.metering;
 
 import dev.tidewater.api.Codec;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A meter's counters and sums. Its history is in a map beside it. */
@@ -43,6 +44,11 @@ final class Meter {
         @Override
         public String format() {
             return "meter/2";
+        }
+
+        @Override
+        public Set<String> olderFormats() {
+            return Set.of(FirstVersion.METER_FORMAT);
         }
 
         @Override

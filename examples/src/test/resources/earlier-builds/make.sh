@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Makes the files of one build in this directory, by running that build. README.md says what they are. It needs kcat and a JDK.
+#
+#   make.sh COMMIT DISTRIBUTION savepoint JOB
+#   make.sh COMMIT DISTRIBUTION running metering
+set -euo pipefail
+
+[ $# = 4 ] || { sed -n '4,5s/^# */usage: /p' "$0" >&2; exit 2; }
+here=$(cd "$(dirname "$0")" && pwd)
+out=$here/$1 tidewater=$2/tidewater kind=$3 job=$4
+case $job in
+  metering) inputs=readings outputs='usage notices' ;;
+  balances) inputs=deposits outputs=balances ;;
+  nexmark) inputs='persons auctions bids' outputs='nexmark-q3 nexmark-q5 nexmark-q8 nexmark-q11' ;;
+  nexmark-q3 | nexmark-q8) inputs='persons auctions' outputs=$job ;;
+  nexmark-q5 | nexmark-q11) inputs=bids outputs=$job ;;
+  *) echo "make.sh: it has no inputs for the job $job; add them" >&2; exit 2 ;;
+esac
+scratch=$(mktemp -d)
+cluster=$scratch/cluster
+trap '"$tidewater" down --dir "$cluster" >/dev/null; rm -rf "$scratch"' EXIT
+
+send() {
+  kcat -P -b "$bootstrap" -t "$1" -K $'\t' -X partitioner=murmur2 -X enable.idempotence=true
+}
+
+# A wait that is too short gives other results than the other builds did, which is refused below.
+send_all() {
+  for topic in $inputs; do send "$topic" <"$here/inputs/$topic.$1.tsv"; done
+  sleep 6
+}
+
+results() {
+  for topic in $outputs; do kcat -C -q -e -b "$bootstrap" -t "$topic" -f '%t\t%k\t%s\n'; done |
+    awk -F '\t' '$1 == "usage" { last[$2] = $0; next } { print } END { for (key in last) print last[key] }' | LC_ALL=C sort
+}
+
+savepoint() {
+  send_all before
+  "$tidewater" savepoint take --dir "$cluster"
+  results >"$scratch/before"
+  send_all after
+  results | LC_ALL=C comm -13 "$scratch/before" - >"$scratch/after"
+  [ -f "$here/results/$job.tsv" ] || cp "$scratch/after" "$here/results/$job.tsv"
+  diff "$here/results/$job.tsv" "$scratch/after"
+  (cd "$cluster/store" && jar --create --no-manifest --file "$out/$job.zip" savepoint.*)
+}
+
+# The first half of the input is flushed to the store, and the second is only in the journal when every node is killed.
+running() {
+  head -n 12 "$here/inputs/readings.before.tsv" | send readings
+  sleep 35
+  tail -n +13 "$here/inputs/readings.before.tsv" | send readings
+  sleep 8
+  results | grep '^notices' >"$here/results/metering-notices-before.tsv"
+  awk -F '[:,]' '/"kind"/ { is_node = $2 !~ /broker/ } /"pid"/ && is_node { print $2 }' "$cluster/cluster.json" | xargs kill -9
+  "$tidewater" down --dir "$cluster"
+  (cd "$cluster" && jar --create --no-manifest --file "$out/running-$job.zip" cluster.json kafka-cluster-id kafka store)
+}
+
+mkdir -p "$out" "$here/results"
+TIDEWATER_WARM_UP=0 "$tidewater" up --dir "$cluster" --job "$job" --workers 2 --partitions 2 --worker-heap 256m | tee "$scratch/up"
+bootstrap=$(awk '$1 == "Kafka:" { print $2 }' "$scratch/up")
+"$kind"

@@ -1,0 +1,103 @@
+package dev.tidewater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The metering job goes on from what earlier releases really left. The README beside those files says how they were made. */
+class EarlierBuildsIT {
+    private static final Path FILES = Run.HOME.resolve("examples/src/test/resources/earlier-builds");
+
+    /** The broker's stored records get older every day, so it must not expire them. */
+    private static final Map<String, String> ENVIRONMENT =
+            Map.of("TIDEWATER_WARM_UP", "0", "TIDEWATER_BROKER_ARGS", "--set=log.retention.ms=-1");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void aSavepointOfTheFirstReleaseIsRestored() throws Exception {
+        Path store = directory.resolve("store");
+        unpack("938f2d33/metering.zip", store);
+        try (TestCluster cluster = new TestCluster(directory);
+                Stream<Path> objects = Files.list(store)) {
+            String id = objects.findAny().orElseThrow().getFileName().toString().split("\\.", -1)[1];
+            cluster.upCold(
+                            "--job=metering",
+                            "--workers=1",
+                            "--partitions=2",
+                            "--worker-heap=256m",
+                            "--from-savepoint=" + id,
+                            "--fresh-input")
+                    .succeeds();
+
+            assertGoesOn(cluster, List.of());
+        }
+    }
+
+    @Test
+    void aJobOfF82a90beWhoseNodesWereKilledIsTakenOverWithItsStateAndNoRepeats() throws Exception {
+        unpack("f82a90be/running-metering.zip", directory);
+        try (TestCluster cluster = new TestCluster(directory)) {
+            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=0")
+                    .succeeds();
+            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 0 to 1");
+
+            assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
+        }
+    }
+
+    private static void assertGoesOn(TestCluster cluster, List<String> earlierNotices) throws Exception {
+        StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+        try (var producer = kafka.producer()) {
+            for (String line : Files.readAllLines(FILES.resolve("inputs/readings.after.tsv"))) {
+                String[] event = line.split("\t", 2);
+                producer.send(new ProducerRecord<>("readings", event[0].getBytes(UTF_8), event[1].getBytes(UTF_8)))
+                        .get();
+            }
+        }
+        List<String> expected = new ArrayList<>(earlierNotices);
+        expected.addAll(Files.readAllLines(FILES.resolve("results/metering.tsv")));
+        await().atMost(Run.PATIENCE)
+                .untilAsserted(() -> assertThat(results(kafka)).containsExactlyInAnyOrderElementsOf(expected));
+        cluster.awaitStatus(status -> status.problems().isEmpty());
+    }
+
+    /** Every notice, and each meter's last usage. */
+    private static List<String> results(StockKafka kafka) {
+        Map<String, ConsumerRecord<byte[], byte[]>> usage = new HashMap<>();
+        kafka.read("usage").forEach(record -> usage.put(new String(record.key(), UTF_8), record));
+        return Stream.concat(kafka.read("notices").stream(), usage.values().stream())
+                .map(record -> String.join(
+                        "\t", record.topic(), new String(record.key(), UTF_8), new String(record.value(), UTF_8)))
+                .toList();
+    }
+
+    private static void unpack(String file, Path target) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(FILES.resolve(file)))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                if (!entry.isDirectory()) {
+                    Path path = target.resolve(entry.getName());
+                    Files.createDirectories(path.getParent());
+                    Files.copy(zip, path);
+                }
+            }
+        }
+    }
+}
