@@ -80,7 +80,13 @@ class BundledSavepointsTest {
         if (!job.startsWith("nexmark") || !WITHOUT_FIELDS.contains(release)) {
             return List.of();
         }
-        return List.of("q3-sellers", "seller", "q5-leaders", "q5-leaders.windows-2000-2000", "q8-newcomers", "q8-newcomers.windows-10000-10000");
+        return List.of(
+                "q3-sellers",
+                "seller",
+                "q5-leaders",
+                "q5-leaders.windows-2000-2000",
+                "q8-newcomers",
+                "q8-newcomers.windows-10000-10000");
     }
 
     private static void sendTheRest(String topic, JobHarness harness) {

@@ -196,7 +196,8 @@ class CatalogTest {
         store.objects.put(
                 ID.prefix() + "manifest",
                 new ByteWriter(4).writeInt(later.length).write(later).toArray());
-        assertThat(entry().problem()).contains("has format 99, but this build reads format 2");
+        assertThat(entry().problem())
+                .contains("has format 99, which is feature level 97, but this build supports levels 0 to 1");
     }
 
     @Test
