@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
  * @param hasIds see {@link #withIds}
  * @param hasEventTime see {@link #withEventTime}
  */
-public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec, Kind kind, boolean hasIds, boolean hasEventTime) {
+public record Output<K, V>(
+        String topic, Codec<K> keyCodec, Codec<V> valueCodec, Kind kind, boolean hasIds, boolean hasEventTime) {
     /** The header that holds a record's id, in an output {@linkplain #withIds with ids}. */
     public static final String ID_HEADER = "tidewater-id";
 
@@ -35,8 +36,8 @@ public record Output<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec,
                     + "' lies between stages, whose reader would count a repeat twice; leave out withIds()");
         }
         if (kind == Kind.INTERNAL && hasEventTime) {
-            throw new IllegalArgumentException(
-                    "'" + topic + "' lies between stages, where records keep their time anyway; leave out withEventTime()");
+            throw new IllegalArgumentException("'" + topic
+                    + "' lies between stages, where records keep their time anyway; leave out withEventTime()");
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.tidewater.node;
 
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Parameters;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
@@ -33,7 +33,9 @@ public final class Echo implements JobProvider {
 
     private static Job echo(String topic, Partitioner partitioner) {
         Output<String, Seen> echoes = Output.appends(topic + "-echoes", Codecs.STRING, JSON);
-        Output<String, String> copies = Output.appends(topic + "-copies", Codecs.STRING, Codecs.STRING).withIds().withEventTime();
+        Output<String, String> copies = Output.appends(topic + "-copies", Codecs.STRING, Codecs.STRING)
+                .withIds()
+                .withEventTime();
         Stage.Builder<String, String> stage = Job.reading(topic, Codecs.STRING, Codecs.STRING);
         return (topic.equals("compacted") ? stage.acceptingCompaction() : stage)
                 .partitionedBy(partitioner)

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidewater.api.Output;
 import dev.tidewater.adapters.transport.FreePorts;
+import dev.tidewater.api.Output;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;

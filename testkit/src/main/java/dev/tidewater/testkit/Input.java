@@ -1,9 +1,9 @@
 package dev.tidewater.testkit;
 
-import java.util.List;
-import dev.tidewater.engine.port.OutputRecords;
-import dev.tidewater.api.Header;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Header;
+import dev.tidewater.engine.port.OutputRecords;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A producer for one of the job's input topics. A send returns once all that follows from it is committed and published. */

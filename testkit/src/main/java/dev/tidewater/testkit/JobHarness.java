@@ -1,12 +1,12 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;

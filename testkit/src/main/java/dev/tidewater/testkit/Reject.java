@@ -1,7 +1,7 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.Header;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.OutputRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;

@@ -37,7 +37,10 @@ class HeadersAndTombstonesTest {
         JobHarness harness = JobHarness.start(
                 () -> reading().partitionedBy(Partitioner.NONE).process((key, _, context) -> {
                     InputRecord in = context.inputRecord().orElseThrow();
-                    context.emit(OUT, key, in.topic() + "-" + in.partition() + "@" + in.offset() + " " + in.timestampMillis());
+                    context.emit(
+                            OUT,
+                            key,
+                            in.topic() + "-" + in.partition() + "@" + in.offset() + " " + in.timestampMillis());
                 }),
                 disruption,
                 2);
@@ -75,11 +78,15 @@ class HeadersAndTombstonesTest {
                 () -> {
                     Pipeline pipeline = new Pipeline();
                     pipeline.from(Job.reading("in", Codecs.STRING, Codecs.STRING))
-                            .mapWithRecord((record, _) -> record.header("trace").orElseThrow().text())
+                            .mapWithRecord((record, _) ->
+                                    record.header("trace").orElseThrow().text())
                             .keyBy(trace -> trace, Codecs.STRING, Codecs.STRING)
                             .reduce("all", String::concat)
-                            .toRecords(timed, (key, all) ->
-                                    all.equals(key) ? OutputRecord.of(key, "once") : OutputRecord.tombstone(key));
+                            .toRecords(
+                                    timed,
+                                    (key, all) -> all.equals(key)
+                                            ? OutputRecord.of(key, "once")
+                                            : OutputRecord.tombstone(key));
                     return pipeline.job();
                 },
                 disruption);
@@ -99,8 +106,14 @@ class HeadersAndTombstonesTest {
             Pipeline pipeline = new Pipeline();
             pipeline.from(reading().expiring(seen, Ttl.inProcessingTime(Duration.ofDays(1))))
                     .byKey()
-                    .process("copy", (key, value, context, _) -> context.emit(
-                            OUT, new OutputRecord<>(key, value, context.inputRecord().orElseThrow().headers())));
+                    .process(
+                            "copy",
+                            (key, value, context, _) -> context.emit(
+                                    OUT,
+                                    new OutputRecord<>(
+                                            key,
+                                            value,
+                                            context.inputRecord().orElseThrow().headers())));
             return pipeline.job();
         });
 
@@ -113,13 +126,16 @@ class HeadersAndTombstonesTest {
     void aTimerAndALaterStageHaveNoInputRecord() {
         JobHarness harness = JobHarness.start(() -> reading()
                 .writing(BETWEEN)
-                .onTimer((key, _, context) -> context.emit(OUT, key, "timer " + context.inputRecord().isPresent()))
+                .onTimer((key, _, context) ->
+                        context.emit(OUT, key, "timer " + context.inputRecord().isPresent()))
                 .process((key, value, context) -> {
                     context.timers().set(Timer.inProcessingTime(10));
                     context.emit(BETWEEN, key, value);
                 })
-                .then(Job.reading(BETWEEN).writing(OUT).process((key, _, context) ->
-                        context.emit(OUT, key, "later " + context.inputRecord().isPresent()))));
+                .then(Job.reading(BETWEEN)
+                        .writing(OUT)
+                        .process((key, _, context) -> context.emit(
+                                OUT, key, "later " + context.inputRecord().isPresent()))));
 
         input(harness).send("a", "", TRACE);
         harness.advanceTo(10);
@@ -138,7 +154,10 @@ class HeadersAndTombstonesTest {
                     context.emit(OUT, OutputRecord.of(key, value));
                 }));
 
-        input(harness).send("a", "untraced", 900).send("a", "on time", 100, TRACE).send("a", "late", 50, TRACE);
+        input(harness)
+                .send("a", "untraced", 900)
+                .send("a", "on time", 100, TRACE)
+                .send("a", "late", 50, TRACE);
 
         assertThat(harness.take(OUT)).containsExactly(entry("a", "on time"));
         assertThat(harness.takeRejects("late")).hasSize(1);
@@ -180,8 +199,12 @@ class HeadersAndTombstonesTest {
     }
 
     private static Job passingOn() {
-        return reading().takingTombstones().process((key, value, context) ->
-                context.emit(OUT, new OutputRecord<>(key, value, context.inputRecord().orElseThrow().headers())));
+        return reading()
+                .takingTombstones()
+                .process((key, value, context) -> context.emit(
+                        OUT,
+                        new OutputRecord<>(
+                                key, value, context.inputRecord().orElseThrow().headers())));
     }
 
     private static Stage.Builder<String, String> reading() {

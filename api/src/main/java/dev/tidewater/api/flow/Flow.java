@@ -1,9 +1,9 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Stage;
 import java.util.List;
 import java.util.function.BiFunction;

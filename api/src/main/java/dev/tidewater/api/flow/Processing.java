@@ -1,14 +1,13 @@
 package dev.tidewater.api.flow;
 
-import java.util.Optional;
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
@@ -17,6 +16,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.GuardedTimers;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,7 @@
 package dev.tidewater.api.spi;
 
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.ListSpec;
@@ -10,6 +9,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;

@@ -1,17 +1,15 @@
 package dev.tidewater.engine.time;
 
-import java.util.function.Supplier;
-import java.util.Optional;
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
@@ -20,6 +18,8 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Settings;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Runs a job's function on a record as far as it gets with the record alone, and keeps nothing that it does. Any range comes to
@@ -46,7 +46,8 @@ final class DryCall implements Context {
     }
 
     /** Whether the function sends the record to the dead letters before it turns to any state, timer or service. */
-    static <K, V> boolean rejects(Stage<K, V> stage, K key, V value, long timestampMillis, Supplier<InputRecord> input) {
+    static <K, V> boolean rejects(
+            Stage<K, V> stage, K key, V value, long timestampMillis, Supplier<InputRecord> input) {
         DryCall call = new DryCall(timestampMillis, input);
         try {
             stage.function().process(key, value, call);

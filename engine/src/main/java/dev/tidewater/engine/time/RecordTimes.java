@@ -1,15 +1,15 @@
 package dev.tidewater.engine.time;
 
-import java.util.function.Supplier;
-import dev.tidewater.engine.port.Partition;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.EventTime;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Reads the event time of one partition's records. It goes by the record alone, so all the partition's ranges agree. */
 public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
@@ -79,7 +79,8 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
             V value = length < 0
                     ? null
                     : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
-            Supplier<InputRecord> input = () -> WholeRecords.read(new Partition(stage.input(), partition), records, index);
+            Supplier<InputRecord> input =
+                    () -> WholeRecords.read(new Partition(stage.input(), partition), records, index);
             return DryCall.rejects(stage, key, value, millis, input) ? WatermarkRule.NONE : millis;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);

@@ -179,8 +179,7 @@ public abstract class BasicLogContract extends LogCalls {
         Partition partition = newPartition();
         long producer = newProducerId();
         ByteWriter out = new ByteWriter(64);
-        OutputRecords.write(
-                out, new OutputRecords.Entry(null, "v".getBytes(UTF_8), List.of(new Header("h", "1"))));
+        OutputRecords.write(out, new OutputRecords.Entry(null, "v".getBytes(UTF_8), List.of(new Header("h", "1"))));
         OutputRecords.write(out, new OutputRecords.Entry("k".getBytes(UTF_8), null, List.of()));
         OutputRecords.write(out, new byte[0], "w".repeat(300).getBytes(UTF_8));
 

@@ -80,8 +80,7 @@ class GoldenLayoutsTest {
     @Test
     void anOutputRecordKeepsItsLayout() {
         byte[] golden = hex("0f 06616e6e 01 02 06776879 086c617465");
-        OutputRecords.Entry entry =
-                new OutputRecords.Entry(ANN, null, List.of(new Header("why", "late")));
+        OutputRecords.Entry entry = new OutputRecords.Entry(ANN, null, List.of(new Header("why", "late")));
         ByteWriter written = new ByteWriter(0);
         OutputRecords.write(written, entry);
 

@@ -3,7 +3,6 @@ package dev.tidewater.node.drill;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records from a job's input topics.

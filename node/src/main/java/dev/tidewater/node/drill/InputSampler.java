@@ -1,8 +1,8 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -101,7 +101,8 @@ public final class InputSampler implements Supplier<InputSample> {
                 Entry entry = new Entry(
                         copy(records, records.keyStarts()[i], records.keyLengths()[i]),
                         copy(records, records.valueStarts()[i], records.valueLengths()[i]),
-OutputRecords.headersOf(records, i, OutputRecords.MOST_INPUT_HEADERS).orElse(List.of()));
+                        OutputRecords.headersOf(records, i, OutputRecords.MOST_INPUT_HEADERS)
+                                .orElse(List.of()));
                 bytes += entry.bytes();
                 if (entry.bytes() <= MAX_RECORD_BYTES
                         && !records.isOversized(i)

@@ -1,12 +1,12 @@
 package dev.tidewater.node.drill;
 
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.memory.MemoryLog;

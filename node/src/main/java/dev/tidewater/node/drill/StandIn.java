@@ -1,7 +1,5 @@
 package dev.tidewater.node.drill;
 
-import java.util.List;
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -15,7 +13,9 @@ import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 

@@ -2,12 +2,12 @@ package dev.tidewater.node.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.memory.MemoryLog;
@@ -34,9 +34,7 @@ class InputSamplerTest {
 
             InputSample sample = new InputSampler(loop, log, then -> then.accept(Result.ok(committedUpTo(5)))).get();
 
-            assertThat(sample.topics().get("clicks"))
-                    .map(Entry::value)
-                    .containsExactly(new byte[] {2}, new byte[] {4});
+            assertThat(sample.topics().get("clicks")).map(Entry::value).containsExactly(new byte[] {2}, new byte[] {4});
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tidewater.node.drill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -11,6 +10,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.node.setup.JobChoice;
 import dev.tidewater.node.setup.LoadedJob;
 import java.nio.file.Path;

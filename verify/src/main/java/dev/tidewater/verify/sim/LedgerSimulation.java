@@ -1,9 +1,9 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.problem.InputProblem;

@@ -82,7 +82,7 @@ class OutputIdsTest extends StagedCounts {
 
     private List<String> ids() {
         List<String> ids = new ArrayList<>();
-        only(COUNTS.topic()).showRecords((_, record) -> record.headers().forEach(header -> ids.add(header.value())));
+        only(COUNTS.topic()).showRecords((_, record) -> record.headers().forEach(header -> ids.add(header.text())));
         return ids;
     }
 }

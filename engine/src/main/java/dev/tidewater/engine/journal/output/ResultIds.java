@@ -1,9 +1,9 @@
 package dev.tidewater.engine.journal.output;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.api.Header;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -397,6 +397,12 @@ public class MemoryLog implements Log {
                 valueStarts,
                 valueLengths,
                 offset + count,
-                shelf.end(), Records.NO_EPOCH, List.of(), 0, List.of(), Records.Seal.NONE, headerLengths);
+                shelf.end(),
+                Records.NO_EPOCH,
+                List.of(),
+                0,
+                List.of(),
+                Records.Seal.NONE,
+                headerLengths);
     }
 }

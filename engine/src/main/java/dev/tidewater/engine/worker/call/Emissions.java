@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.journal.output.ResultIds;
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.OutputBytes;

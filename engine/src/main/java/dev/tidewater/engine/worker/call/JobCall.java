@@ -1,11 +1,9 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.time.WholeRecords;
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
@@ -14,6 +12,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
@@ -41,6 +40,7 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.PinnedPages;
@@ -317,8 +317,9 @@ public final class JobCall<K, V> implements Context {
         if (output.hasEventTime()) {
             emissions.addWhole(output, WholeRecords.encode(output, key, value, timestampMillis));
         } else {
-        // Unencoded values are counted at their most, so only the first few are left so.
-        emissions.add(output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+            // Unencoded values are counted at their most, so only the first few are left so.
+            emissions.add(
+                    output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
         }
         limitEmissions();
     }

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.commit;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.api.Header;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,9 @@ package dev.tidewater.engine.worker.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.api.Header;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.List;

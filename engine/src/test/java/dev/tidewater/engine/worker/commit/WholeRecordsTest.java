@@ -3,9 +3,9 @@ package dev.tidewater.engine.worker.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;

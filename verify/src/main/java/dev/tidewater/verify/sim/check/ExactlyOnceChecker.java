@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim.check;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.jobs.Ledger;

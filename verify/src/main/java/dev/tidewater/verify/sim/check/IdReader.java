@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim.check;
 
+import dev.tidewater.api.Header;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.api.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.verify.sim.world.Coverage;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim.jobs;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.api.Header;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.verify.sim.jobs.Ledger.Line;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.Place;

@@ -1,7 +1,7 @@
 package dev.tidewater.verify.sim.ports;
 
-import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Flaws;
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Records;
 import java.util.ArrayList;
@@ -42,7 +42,12 @@ final class RecordColumns {
                 new int[room],
                 nextOffset,
                 endOffset,
-                leaderEpoch, List.of(), 0, List.of(), Records.Seal.NONE, new int[room]);
+                leaderEpoch,
+                List.of(),
+                0,
+                List.of(),
+                Records.Seal.NONE,
+                new int[room]);
         int at = PADDING;
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
