@@ -11,7 +11,7 @@ import dev.tidewater.verify.sim.jobs.Ledger.Line;
 
 /** A job of whole records. It mirrors a table with its headers and tombstones, and writes down where each change came from. */
 public final class Mirror {
-    public static final String INPUT = "changes";
+    public static final String INPUT = Ledger.INPUT;
 
     /** Its codec lets the engine put off encoding, so that tombstones come among both kinds of replaceable upserts. */
     public static final Output<String, Line> ROWS = Output.upserts("rows", Codecs.STRING, Line.CODEC);
