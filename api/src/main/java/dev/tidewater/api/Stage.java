@@ -63,6 +63,11 @@ public final class Stage<K, V> {
         return parts.takesTombstones;
     }
 
+    /** Whether its Kafka topic holds the rows of a table, which a new job loads whole even if the topic has gained partitions. */
+    public boolean readsTable() {
+        return !parts.isInternal && (parts.readsTable || parts.takesTombstones);
+    }
+
     /** Whether it goes on past records that compaction removed before they were read. */
     public boolean acceptsCompaction() {
         return parts.acceptsCompaction;
@@ -195,6 +200,18 @@ public final class Stage<K, V> {
         /** Gives the function null for a record with no value, which is otherwise a bad record. */
         public Builder<K, V> takingTombstones() {
             parts.takesTombstones = true;
+            return this;
+        }
+
+        // Loads a topic that has gained partitions. Off by default, since in other inputs a misplaced record is a
+        // mistake. Turn it
+        // on for a stage of your own that keeps a table. No gain was measured. See journal/decisions/grown-tables.md.
+        /**
+         * Says that the input holds the rows of a table. A new job then also loads the records that lie where their keys belonged before the
+         * topic gained partitions. A stage that is {@link #takingTombstones}, and the source of {@code asTable()}, need not say so.
+         */
+        public Builder<K, V> readingTable() {
+            parts.readsTable = true;
             return this;
         }
 

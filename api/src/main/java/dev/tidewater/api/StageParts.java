@@ -16,6 +16,7 @@ final class StageParts<K, V> implements Cloneable {
 
     Partitioner partitioner = Partitioner.MURMUR2;
     boolean takesTombstones;
+    boolean readsTable;
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
 

@@ -238,7 +238,7 @@ final class BrokerReads {
                 waiting.addFirst(crowdedOut ? read.crowdedOutAt(now) : read.dueAt(now + RETRY_MILLIS));
             } else {
                 long end = Fetch.share(read.leader(), response).highWatermark();
-                read.then().accept(Result.ok(sealed(FetchedRecords.none(read.offset(), end), visit)));
+                read.then().accept(Result.ok(sealed(FetchedRecords.none(read.offset(), end), read, visit)));
                 expectAgain(lane, read);
             }
         }
@@ -281,14 +281,15 @@ final class BrokerReads {
                     }
                 }
             }
-            read.then().accept(decoded.result().map(records -> sealed(records, visit)));
+            read.then().accept(decoded.result().map(records -> sealed(records, read, visit)));
         });
     }
 
-    private static Records sealed(Records records, long visit) {
-        return records.withSeal(
-                visit == Visits.NONE
-                        ? Records.Seal.NONE
-                        : new Records.Seal(visit, records.seal().lastBatch()));
+    private static Records sealed(Records records, Read read, long visit) {
+        return records.servedIn(read.leader().epoch())
+                .withSeal(
+                        visit == Visits.NONE
+                                ? Records.Seal.NONE
+                                : new Records.Seal(visit, records.seal().lastBatch()));
     }
 }

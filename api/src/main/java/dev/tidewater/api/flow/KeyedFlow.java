@@ -80,6 +80,7 @@ public final class KeyedFlow<K, V> {
     }
 
     private Table<K, V> asTable(Table.Timing<V> timing) {
+        route.feeds().forEach(feed -> feed.stage().builder().readingTable());
         Route<K, Optional<V>> changes = route.map(Optional::of, Packing.optional(valueCodec()));
         return new Table<>(
                 new KeyedFlow<>(changes, inTimeOrder),

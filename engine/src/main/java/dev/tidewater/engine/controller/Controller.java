@@ -232,6 +232,7 @@ public final class Controller {
                     site,
                     origin,
                     levels.wanted(),
+                    this::waitBecause,
                     () -> Restoration.claim(
                             context,
                             site,

@@ -6,13 +6,16 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
 import dev.tidewater.engine.controller.storage.Site;
+import dev.tidewater.engine.controller.tables.TableLoads;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.client.Client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,11 +33,24 @@ final class Creation {
 
     private Creation() {}
 
-    static void ensure(LeaderContext context, Site site, Optional<Origin> origin, int featureLevel, Runnable then) {
+    static void ensure(
+            LeaderContext context,
+            Site site,
+            Optional<Origin> origin,
+            int featureLevel,
+            Consumer<String> onWaiting,
+            Runnable then) {
         if (context.state().isCreated()) {
             then.run();
             return;
         }
+        TableLoads tables = new TableLoads(
+                context,
+                site.topicsWithOldRows(),
+                onWaiting,
+                why -> origin.ifPresentOrElse(
+                        it -> it.onRefused().accept("the job cannot start: " + why),
+                        () -> onWaiting.accept(Client.REFUSES + ": " + why)));
         Log log = context.ports().log();
         List<String> topics = context.topics().usedBy(context.job());
         Creation.<Log.TopicInfo>askEach(
@@ -46,8 +62,11 @@ final class Creation {
                             (i, answer) -> log.extent(layout.source(i), answer),
                             extents -> {
                                 if (origin.isEmpty()) {
-                                    create(context, withBacklogs(context, layout, extents), extents);
-                                    then.run();
+                                    tables.prepare(
+                                            withBacklogs(context, layout, extents), extents, _ -> true, prepared -> {
+                                                create(context, prepared, extents);
+                                                then.run();
+                                            });
                                 } else {
                                     Restoration.create(
                                             context,
@@ -55,6 +74,7 @@ final class Creation {
                                             origin.get(),
                                             withBacklogs(context, layout, extents),
                                             extents,
+                                            tables,
                                             then);
                                 }
                             });
@@ -117,7 +137,9 @@ final class Creation {
             // What an internal topic holds already was written by an earlier job of the same name.
             boolean internal =
                     context.job().stages().get(layout.stageOf(offsets.size())).isInternal();
-            offsets.add(internal ? extent.end() : extent.start());
+            offsets.add(layout.preloadOf(offsets.size())
+                    .map(TableLoad.Preload::startOffset)
+                    .orElse(internal ? extent.end() : extent.start()));
         }
         layout.inputs()
                 .forEach(input -> LOG.info(

@@ -11,6 +11,7 @@ import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.controller.storage.StageTrimmer;
 import dev.tidewater.engine.controller.storage.StoreAudit;
+import dev.tidewater.engine.controller.tables.Preloads;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
@@ -91,6 +92,7 @@ final class GarbageCollector {
     private void trim() {
         roots().ifPresent(roots -> {
             trimJournals(roots);
+            Preloads.releaseLoaded(context, roots);
             // These trims are rare, so they do not wait for a fallback to catch up.
             List<Checkpoint> readers = new ArrayList<>(roots);
             state.fallbacks().forEach(readers::remove);
@@ -225,7 +227,7 @@ final class GarbageCollector {
     }
 
     private List<String> garbageAmong(Set<String> names, List<Checkpoint> roots) {
-        Set<String> live = roots.stream()
+        Set<String> live = Stream.concat(roots.stream(), Preloads.asRoots(state.layout()).stream())
                 .flatMap(root -> root.layers().stream())
                 .map(layer -> layer.run().name())
                 .collect(Collectors.toSet());

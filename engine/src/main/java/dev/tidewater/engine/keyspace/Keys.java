@@ -23,13 +23,18 @@ public final class Keys {
     }
 
     public static int partition(Partitioner partitioner, byte[] bytes, int offset, int length, int partitions) {
+        return Integer.remainderUnsigned(hashBy(partitioner, bytes, offset, length), partitions);
+    }
+
+    /** The unsigned number whose remainder is the key's partition. */
+    static int hashBy(Partitioner partitioner, byte[] bytes, int offset, int length) {
         return switch (partitioner) {
-            case MURMUR2 -> (murmur2(bytes, offset, length) & Integer.MAX_VALUE) % partitions;
+            case MURMUR2 -> murmur2(bytes, offset, length) & Integer.MAX_VALUE;
             case NONE -> throw new IllegalArgumentException("a key of this topic may be in any partition");
             case CRC32 -> {
                 CRC32 crc = new CRC32();
                 crc.update(bytes, offset, length);
-                yield (int) (crc.getValue() % partitions);
+                yield (int) crc.getValue();
             }
         };
     }

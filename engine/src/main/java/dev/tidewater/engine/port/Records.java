@@ -2,6 +2,8 @@ package dev.tidewater.engine.port;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextRecordBytes if the read stopped at a record that did not fit, a limit that it would fit; otherwise 0
  * @param flaws in order, among the offsets that the read has passed. Only {@link Log#readOn} need list them
  * @param headerLengths of each record's headers, which follow its value just as Kafka holds them. It may be empty if none has any
+ * @param servingEpoch that of the leader which answered, so equal for two reads only if they are of one replica; or {@link #NO_EPOCH}
  */
 public record Records(
         int count,
@@ -32,7 +35,8 @@ public record Records(
         int nextRecordBytes,
         List<Flaw> flaws,
         Seal seal,
-        int[] headerLengths) {
+        int[] headerLengths,
+        int servingEpoch) {
     public static final int NO_EPOCH = -1;
 
     /** The memory that a record takes in a reader's queue, apart from its key, value and headers. */
@@ -72,6 +76,44 @@ public record Records(
             /** The records have a producer id. Its {@linkplain ProducerTags tag} tells whether they are a job's own. */
             PUBLISHED
         }
+    }
+
+    /** From no leader in particular. */
+    public Records(
+            int count,
+            byte[] data,
+            long[] offsets,
+            long[] timestamps,
+            int[] keyStarts,
+            int[] keyLengths,
+            int[] valueStarts,
+            int[] valueLengths,
+            long nextOffset,
+            long endOffset,
+            int leaderEpoch,
+            List<Oversized> oversized,
+            int nextRecordBytes,
+            List<Flaw> flaws,
+            Seal seal,
+            int[] headerLengths) {
+        this(
+                count,
+                data,
+                offsets,
+                timestamps,
+                keyStarts,
+                keyLengths,
+                valueStarts,
+                valueLengths,
+                nextOffset,
+                endOffset,
+                leaderEpoch,
+                oversized,
+                nextRecordBytes,
+                flaws,
+                seal,
+                headerLengths,
+                NO_EPOCH);
     }
 
     /** With no flaws and no headers. */
@@ -193,6 +235,67 @@ public record Records(
         return with(count, nextOffset, nextRecordBytes, flaws, other);
     }
 
+    public Records servedIn(int epoch) {
+        return new Records(
+                count,
+                data,
+                offsets,
+                timestamps,
+                keyStarts,
+                keyLengths,
+                valueStarts,
+                valueLengths,
+                nextOffset,
+                endOffset,
+                leaderEpoch,
+                oversized,
+                nextRecordBytes,
+                flaws,
+                seal,
+                headerLengths,
+                epoch);
+    }
+
+    /** As if compaction had removed the records at some offsets. */
+    public Records without(LongPredicate isRemoved) {
+        int[] kept = IntStream.range(0, count)
+                .filter(i -> !isRemoved.test(offsets[i]))
+                .toArray();
+        if (kept.length == count) {
+            return this;
+        }
+        List<Oversized> keptOversized = oversized.stream()
+                .map(it -> new Oversized(Arrays.binarySearch(kept, it.index()), it.keyBytes(), it.valueBytes()))
+                .filter(it -> it.index() >= 0)
+                .toList();
+        return new Records(
+                kept.length,
+                data,
+                pick(offsets, kept),
+                pick(timestamps, kept),
+                pick(keyStarts, kept),
+                pick(keyLengths, kept),
+                pick(valueStarts, kept),
+                pick(valueLengths, kept),
+                nextOffset,
+                endOffset,
+                leaderEpoch,
+                keptOversized,
+                nextRecordBytes,
+                flaws,
+                seal,
+                IntStream.of(kept).map(this::headerLength).toArray(),
+                servingEpoch);
+    }
+
+    private static long[] pick(long[] column, int[] indexes) {
+        return IntStream.of(indexes).mapToLong(i -> column[i]).toArray();
+    }
+
+    private static int[] pick(int[] column, int[] indexes) {
+        return IntStream.of(indexes).map(i -> column[i]).toArray();
+    }
+
     /** As if the read had stopped at an offset, before any flaw that matters. */
     Records before(long offset) {
         int found = Arrays.binarySearch(offsets, 0, count, offset);
@@ -221,6 +324,7 @@ public record Records(
                 nextBytes,
                 others,
                 otherSeal,
-                headerLengths);
+                headerLengths,
+                servingEpoch);
     }
 }

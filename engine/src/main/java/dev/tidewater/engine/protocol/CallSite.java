@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.Field;
 import java.util.HexFormat;
@@ -19,8 +20,11 @@ public record CallSite(
         @Field(4) String timer) {
     private static final String VIEW = "view-";
 
+    /** A record from a preload file is named by where Kafka has it. */
     public static CallSite ofRecord(String stage, Partition partition, long offset) {
-        return new CallSite(stage, partition, offset, "");
+        Partition inKafka = new Partition(
+                partition.topic(), PreloadOffsets.kafkaPartition(partition.index(), offset), partition.topicId());
+        return new CallSite(stage, inKafka, PreloadOffsets.kafkaOffset(offset), "");
     }
 
     public static CallSite ofTimer(String stage, Partition partition, byte[] name) {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What the control log says about the topic that one stage reads. Partitions are numbered as Kafka numbers them.
@@ -17,6 +18,7 @@ import java.util.List;
  *     removed before there was never the job's to count
  * @param awaits the stages, senders first, that must catch up before this one may process anything. There are none once they have
  * @param lateEnds for a topic between stages, the offsets before which an operator has said to drop the bad records that are late
+ * @param tableLoad present for a table that the job has read from its start
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -25,9 +27,10 @@ public record InputState(
         @Field(4) List<Reset> resets,
         @Field(5) List<Position> backlogEnds,
         @Field(47) List<Integer> awaits,
-        @Field(162) List<Position> lateEnds) {
+        @Field(162) List<Position> lateEnds,
+        @Field(210) Optional<TableLoad> tableLoad) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
-        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of());
+        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of(), Optional.empty());
     }
 
     /** An offset in one partition. */
@@ -72,19 +75,34 @@ public record InputState(
     }
 
     public InputState withUnread(List<Position> positions) {
-        return new InputState(topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds);
+        return new InputState(
+                topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds, tableLoad);
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
-        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds);
+        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds, tableLoad);
     }
 
     public InputState withAwaits(List<Integer> stages) {
-        return new InputState(topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds);
+        return new InputState(
+                topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds, tableLoad);
     }
 
     public InputState withLateEnds(List<Position> positions) {
-        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions));
+        return new InputState(
+                topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions), tableLoad);
+    }
+
+    public InputState withTableLoad(Optional<TableLoad> load) {
+        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, load);
+    }
+
+    public List<TableLoad.Preload> preloads() {
+        return tableLoad.map(TableLoad::preloads).orElse(List.of());
+    }
+
+    public Optional<TableLoad.Preload> preloadOf(int partition) {
+        return preloads().isEmpty() ? Optional.empty() : Optional.of(preloads().get(partition));
     }
 
     public boolean dropsLateAt(int partition, long offset) {

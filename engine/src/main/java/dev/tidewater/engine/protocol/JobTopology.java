@@ -202,6 +202,11 @@ public record JobTopology(
         return ids.stageOf(partition);
     }
 
+    /** What the partition's ranges read before Kafka, if it is of a table that has grown and is still loading. */
+    public Optional<TableLoad.Preload> preloadOf(int partition) {
+        return inputs.get(stageOf(partition)).state().preloadOf(ids.indexOf(partition));
+    }
+
     /** Whether its stage may not process anything yet. */
     public boolean awaitsTables(int partition) {
         return !inputs.get(stageOf(partition)).state().awaits().isEmpty();

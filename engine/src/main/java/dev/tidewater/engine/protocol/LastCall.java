@@ -30,6 +30,9 @@ public record LastCall(
             return Optional.empty();
         }
         String stage = layout.inputs().get(layout.stageOf(partition)).stage();
-        return Optional.of(new CallSite(stage, layout.locate(partition), offset, timer));
+        return Optional.of(
+                timer.isEmpty()
+                        ? CallSite.ofRecord(stage, layout.locate(partition), offset)
+                        : new CallSite(stage, layout.locate(partition), offset, timer));
     }
 }

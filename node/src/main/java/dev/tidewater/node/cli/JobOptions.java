@@ -117,6 +117,17 @@ final class JobOptions {
                     "Goes on with the state of this job, whose control log is empty, from its journal and the store.")
     private Optional<String> recoveredJob = Optional.empty();
 
+    // Lets a new job load a table that has gained partitions and been compacted since. Off by default, since a row
+    // whose
+    // tombstone has expired would come back. Turn it on when no row has been deleted since the topic grew. No gain was
+    // measured. See journal/decisions/grown-tables.md.
+    @Option(
+            names = "--accept-old-rows",
+            paramLabel = "TOPIC",
+            description =
+                    "A new job loads this table, which has gained partitions, even if deleted rows may come back.")
+    private List<String> topicsWithOldRows = List.of();
+
     static SavepointId savepointId(String text) {
         try {
             return new SavepointId(text);
@@ -144,7 +155,8 @@ final class JobOptions {
                         abandonedJobs,
                         recoveredJob,
                         Optional.of(untried),
-                        Optional.of(sameFields)));
+                        Optional.of(sameFields),
+                        Optional.of(topicsWithOldRows).filter(topics -> !topics.isEmpty())));
     }
 
     private void requireSavepointIf(boolean given, String option) {

@@ -65,7 +65,8 @@ final class UpgradeCommand implements Runnable {
                         List.of(),
                         Optional.empty(),
                         Optional.of(untried),
-                        Optional.of(sameFields)));
+                        Optional.of(sameFields),
+                        Optional.empty()));
         new LocalCluster(directory).upgrade(choice, !noSavepoint, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

@@ -1,5 +1,6 @@
 package dev.tidewater.node.document;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -183,7 +184,7 @@ public record Status(
                     status.range().slice().until(),
                     status.epoch().number(),
                     lowerCase(status.phase()),
-                    status.offset(),
+                    PreloadOffsets.contains(status.offset()) ? 0 : status.offset(),
                     status.lag(),
                     status.watermark(),
                     status.eventsPerSecond(),

@@ -196,7 +196,8 @@ public final class Node {
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs(),
-                config.loaded().choice().inheritance().recoveredJob());
+                config.loaded().choice().inheritance().recoveredJob(),
+                config.loaded().choice().inheritance().topicsWithOldRows().orElse(List.of()));
         TcpNetwork network = bindNetwork();
         KafkaLog log = Services.openLog(config, loop);
         replicas.ifPresent(log::acceptReplicas);

@@ -82,7 +82,7 @@ final class JobRoutes {
     private static Response view(ReadAnswer answer) {
         Map<String, String> position = Map.of(
                 "Tidewater-Epoch", Long.toString(answer.epoch().number()),
-                "Tidewater-Offset", Long.toString(answer.offset()));
+                "Tidewater-Offset", Long.toString(Math.max(0, answer.offset())));
         return answer.view()
                 .map(view -> new Response(HTTP_OK, position, view))
                 .orElseGet(() -> Response.error(HTTP_NOT_FOUND, "the job has no state for this key")

@@ -244,6 +244,9 @@ public final class LocalCluster {
                 if (obstacle.contains(Client.REFUSES)) {
                     throw new ProblemException(obstacle, e);
                 }
+                if (obstacle.contains(Client.PREPARES_TABLE)) {
+                    poll = new Poll(START_PATIENCE);
+                }
             }
         } while (poll.again());
         throw gaveUp("the job is not running", obstacle);

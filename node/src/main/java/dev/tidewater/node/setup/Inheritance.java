@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param untried what this code is not tried on. Later code is, unless the operator says so again. The
  *     {@code cluster.json} of an earlier build has no such list
  * @param sameFields the states whose stored fields this code is vouched to have. It holds for this code alone, too
+ * @param topicsWithOldRows the grown tables that a new job loads even if deleted rows may come back
  */
 public record Inheritance(
         Optional<String> savepoint,
@@ -32,7 +33,8 @@ public record Inheritance(
         List<String> abandonedJobs,
         Optional<String> recoveredJob,
         Optional<List<String>> untried,
-        Optional<List<String>> sameFields) {
+        Optional<List<String>> sameFields,
+        Optional<List<String>> topicsWithOldRows) {
     public static final Inheritance NONE = new Inheritance(
             Optional.empty(),
             false,
@@ -42,6 +44,7 @@ public record Inheritance(
             Optional.empty(),
             List.of(),
             List.of(),
+            Optional.empty(),
             Optional.empty(),
             Optional.empty(),
             Optional.empty());
@@ -63,7 +66,8 @@ public record Inheritance(
                         .toList(),
                 savepoint.isPresent() ? recoveredJob : recoveredJob.or(before::recoveredJob),
                 untried,
-                sameFields);
+                sameFields,
+                topicsWithOldRows);
     }
 
     /** With what was said of the code that is running, unless this says something else. */
@@ -79,7 +83,8 @@ public record Inheritance(
                 abandonedJobs,
                 recoveredJob,
                 untried.filter(names -> !names.isEmpty()).or(running::untried),
-                sameFields.filter(names -> !names.isEmpty()).or(running::sameFields));
+                sameFields.filter(names -> !names.isEmpty()).or(running::sameFields),
+                topicsWithOldRows);
     }
 
     List<String> toArguments() {
@@ -105,6 +110,7 @@ public record Inheritance(
         recoveredJob.ifPresent(instance -> arguments.add("--recover-job=" + instance));
         untried.orElse(List.of()).forEach(name -> arguments.add("--skip-trial=" + name));
         sameFields.orElse(List.of()).forEach(name -> arguments.add("--same-fields=" + name));
+        topicsWithOldRows.orElse(List.of()).forEach(topic -> arguments.add("--accept-old-rows=" + topic));
         return arguments;
     }
 }

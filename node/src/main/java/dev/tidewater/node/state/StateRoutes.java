@@ -151,7 +151,7 @@ public final class StateRoutes {
         out.writeFieldName("key");
         JsonValues.write(out, mayDecode ? stage.keyCodec() : Codecs.STRING, key, 0, key.length);
         out.writeNumberField("epoch", answer.epoch().number());
-        out.writeNumberField("offset", answer.offset());
+        out.writeNumberField("offset", Math.max(0, answer.offset()));
 
         if (state.isPresent() && !state.get().isValue()) {
             writeEntries(out, state.get(), new CellReader().reset(found));

@@ -29,6 +29,8 @@ enum SimulatedJob {
     STOPPED_LEDGER(seed -> new SavedLedgerSimulation(seed, true)),
     /** The same for {@link #SAVED_ALARMS}. */
     STOPPED_ALARMS(seed -> new SavedAlarmsSimulation(seed, true)),
+    /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
+    TABLES(TableSimulation::new),
     /** A counting job whose input expires, loses its tail, is created again or gains partitions. */
     INPUTS(InputSimulation::new);
 

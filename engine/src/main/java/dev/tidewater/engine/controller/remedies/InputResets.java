@@ -104,7 +104,8 @@ final class InputResets {
                                         reset.partition() == end.partition() && reset.until() == Long.MAX_VALUE))
                         .toList(),
                 before.awaits(),
-                List.of());
+                List.of(),
+                before.tableLoad().map(load -> load.after(resets)));
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.remedies;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.tables.Preloads;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -35,7 +36,23 @@ final class Sites {
     }
 
     Stream<EpochState> tenuresAt(CallSite site) {
-        return partitionOf(site).stream().boxed().flatMap(partition -> state.currentIn(Range.whole(partition)));
+        return partitionOf(site).stream()
+                .boxed()
+                .flatMap(partition ->
+                        Stream.concat(state.currentIn(Range.whole(partition)), preloading(partition, site)));
+    }
+
+    /** A record in the older part of a grown table may be in the preload file of any other partition. */
+    private Stream<EpochState> preloading(int partition, CallSite site) {
+        JobTopology topology = state.layout();
+        if (site.isTimer()
+                || topology.preloadOf(partition)
+                        .filter(preload -> site.offset() < preload.resumeOffset())
+                        .isEmpty()) {
+            return Stream.empty();
+        }
+        return Preloads.readersOf(topology.stageOf(partition), state, roster)
+                .filter(tenure -> tenure.range().partition() != partition);
     }
 
     /** As the job numbers them. */

@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.storage.Site;
+import dev.tidewater.engine.controller.tables.TableLoads;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,6 +70,7 @@ public final class Restoration {
             Origin origin,
             JobTopology layout,
             List<Log.Extent> extents,
+            TableLoads tables,
             Runnable then) {
         Ports ports = context.ports();
         Consumer<String> refuse = why ->
@@ -87,8 +90,8 @@ public final class Restoration {
                                 return;
                             }
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
-                            Consumer<Starts.Found> begin = found ->
-                                    GrownOutputs.noteIn(found.applyTo(layout), savepoint, ports.log(), restored -> {
+                            BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) ->
+                                    GrownOutputs.noteIn(prepared, savepoint, ports.log(), restored -> {
                                         decide(context, origin, savepoint, restored, found.parts());
                                         found.skips()
                                                 .forEach(skip -> context.decisions()
@@ -96,6 +99,11 @@ public final class Restoration {
                                         keepTimeless(context, savepoint, layout, found.modes());
                                         then.run();
                                     });
+                            Consumer<Starts.Found> begin = found -> tables.prepare(
+                                    found.applyTo(layout),
+                                    extents,
+                                    stage -> found.modes().get(stage) != StageStart.Mode.RESUME,
+                                    prepared -> finish.accept(found, prepared));
                             Repeats repeats = new Repeats(context, site, layout);
                             levelObstacle(savepoint, layout)
                                     .or(() -> obstacle(context.job(), origin, savepoint))
@@ -111,7 +119,10 @@ public final class Restoration {
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology layout, List<Checkpoint> parts) {
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part : cutBetweenGrains(parts, layout)) {
-            starts.add(Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part)));
+            Checkpoint placed = layout.preloadOf(part.range().partition())
+                    .map(preload -> part.withOffsets(_ -> preload.startOffset()))
+                    .orElse(part);
+            starts.add(Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(placed)));
         }
         LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
         context.decisions()

@@ -6,6 +6,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.LoggedSavepoint;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.tables.Preloads;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
@@ -125,6 +126,13 @@ public final class SavepointTaker {
                 return Optional.of(
                         "topic " + input.topic() + " has lost records that the job had read, so its offsets are wrong."
                                 + " Run 'tidewater reset-input' first, which keeps all state");
+            }
+        }
+        for (int stage = 0; stage < state.layout().inputs().size(); stage++) {
+            if (Preloads.readersOf(stage, state, roster).findAny().isPresent()) {
+                return Optional.of("the job is still loading the older rows of topic "
+                        + state.layout().inputs().get(stage).topic()
+                        + ", which has gained partitions. Take the savepoint once it has");
             }
         }
         if (stop) {

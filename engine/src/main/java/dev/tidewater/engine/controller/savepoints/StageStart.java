@@ -233,7 +233,9 @@ final class StageStart {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
                     Checkpoint resumed = lossIn(partition).isEmpty()
-                            ? placed.withUnreadSince(part.source().unreadSinceMillis())
+                            ? placed.withUnreadSince(
+                                    part.source().unreadSinceMillis(),
+                                    part.source().loadEnd())
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
                     return resumed.withReadEnds(readEndsOf(partition)).stoppingBefore(futureRecordsOf(partition));
                 })

@@ -139,7 +139,7 @@ final class RangeProgress {
                 track.ownersLost = 0;
             }
             boolean heldByProducer = atWork && told.waitsFor().equals(Optional.of(Wait.TRANSACTION));
-            track.seenWell |= idle || heldByProducer || (track.offset >= 0 && told.offset() != track.offset);
+            track.seenWell |= idle || heldByProducer || (track.offset != -1 && told.offset() != track.offset);
             track.offset = told.offset();
             track.end = told.offset() + Math.max(0, told.lag());
             if (atWork && now - track.wellNanos < TRUST_NANOS) {

@@ -13,9 +13,14 @@ import java.util.UUID;
  * @param kafkaCluster Kafka's cluster id
  * @param abandonedJobs the instances of earlier jobs whose state an operator has given up
  * @param recoveredJob the instance that is to go on from the store if the control log is empty
+ * @param topicsWithOldRows the grown tables that an operator has said to load, even if deleted rows come back
  */
-public record Site(String kafkaCluster, List<String> abandonedJobs, Optional<String> recoveredJob) {
-    public static final Site UNNAMED = new Site("", List.of(), Optional.empty());
+public record Site(
+        String kafkaCluster,
+        List<String> abandonedJobs,
+        Optional<String> recoveredJob,
+        List<String> topicsWithOldRows) {
+    public static final Site UNNAMED = new Site("", List.of(), Optional.empty(), List.of());
 
     /** Is {@code INSTANCE.marker.HOME.ORIGIN.}, so that a listing alone says where a job ran and what it began from. */
     String markerPrefix(String instance, String job, Optional<SavepointId> origin) {

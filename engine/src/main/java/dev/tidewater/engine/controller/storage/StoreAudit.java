@@ -5,6 +5,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.tables.Preloads;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.CoverageMark;
@@ -88,6 +89,8 @@ public final class StoreAudit {
      * @param then is given the names of the job's objects, if the listing is clean
      */
     public void run(List<Checkpoint> roots, List<Checkpoint> parts, Consumer<Optional<Set<String>>> then) {
+        List<Checkpoint> needed = Stream.concat(roots.stream(), Preloads.asRoots(state.layout()).stream())
+                .toList();
         long wrongReportsBefore = wrongReports;
         List<Member> audience = List.copyOf(state.members());
         String prefix = state.layout().instance() + ".";
@@ -115,7 +118,7 @@ public final class StoreAudit {
             }
             Predicate<SstFile> listed = run -> run.name().startsWith(prefix)
                     || borrowed.filter(id -> id.owns(run)).isPresent();
-            List<Loss> found = lossesOf(roots, objects, listed);
+            List<Loss> found = lossesOf(needed, objects, listed);
             List<Loss> ofParts = lossesOf(parts, objects, listed);
             if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
                     .isPresent()) {

@@ -38,6 +38,9 @@ public final class Client {
     /** Is in the answer of a controller that will not take up the job until an operator acts. */
     public static final String REFUSES = "refuses to start the job";
 
+    /** In the answer of a controller that is at work on a table, for as long as the size of that takes. */
+    public static final String PREPARES_TABLE = "is preparing the table";
+
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(20);
 

@@ -180,8 +180,11 @@ public record Checkpoint(
         return new Checkpoint(epoch, range, source, layers, spans, skippedTimers, notes, wayBack, millis);
     }
 
-    public Checkpoint withUnreadSince(long millis) {
-        return millis == source.unreadSinceMillis() ? this : withSource(source.withUnreadSince(millis));
+    /** See {@link SourcePosition#unreadSinceMillis}. */
+    public Checkpoint withUnreadSince(long millis, long loadEnd) {
+        return millis == source.unreadSinceMillis() && loadEnd == source.loadEnd()
+                ? this
+                : withSource(source.withUnreadSince(millis).loadingUntil(loadEnd));
     }
 
     /** Adds commits of this epoch to the lineage. */

@@ -20,7 +20,9 @@ import java.util.stream.Stream;
  * @param leads the parts of the range that are ahead of the offset
  * @param readEnds what its owners have seen of the partition, at or beyond the offset. There are none until something has been read
  * @param futureRecords those that its owners have stopped before, at or beyond the offset
- * @param unreadSinceMillis for a table, a time before which no record from the offset on was appended; or 0
+ * @param unreadSinceMillis for a table, a time before which no record from the offset on was appended; or 0.
+ *     While the table loads, that holds only from the load's end on
+ * @param loadEnd for a table that is loading, where its partition ended when the load began; or 0
  */
 public record SourcePosition(
         @Field(3) long offset,
@@ -28,10 +30,11 @@ public record SourcePosition(
         @Field(5) List<SlicePosition> leads,
         @Field(8) List<LeaderEpochEnd> readEnds,
         @Field(31) List<FutureRecord> futureRecords,
-        @Field(value = 161, optional = true) long unreadSinceMillis) {
+        @Field(value = 161, optional = true) long unreadSinceMillis,
+        @Field(value = 210, optional = true) long loadEnd) {
     /** At offsets that nobody has read up to. */
     public static SourcePosition at(long offset, long watermark, List<SlicePosition> leads) {
-        return new SourcePosition(offset, watermark, leads, List.of(), List.of(), 0);
+        return new SourcePosition(offset, watermark, leads, List.of(), List.of(), 0, 0);
     }
 
     /** Where the keys of a slice go on, given the closing checkpoints of the epochs that together held them. */
@@ -56,6 +59,8 @@ public record SourcePosition(
                             new SlicePosition(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
         }
         return at(offset, watermark, leads)
+                .loadingUntil(
+                        parts.stream().mapToLong(SourcePosition::loadEnd).max().orElseThrow())
                 .withReadEnds(parts.stream().flatMap(part -> part.readEnds.stream()))
                 .stoppingBefore(parts.stream().flatMap(part -> part.futureRecords.stream()))
                 .withUnreadSince(parts.stream()
@@ -71,21 +76,27 @@ public record SourcePosition(
                 leads.stream().filter(lead -> lead.offset() > newOffset).toList(),
                 LeaderEpochEnd.from(newOffset, readEnds.stream()),
                 notBefore(newOffset, futureRecords.stream()),
-                unreadSinceMillis);
+                unreadSinceMillis,
+                loadEnd > newOffset ? loadEnd : 0);
     }
 
     SourcePosition withReadEnds(Stream<LeaderEpochEnd> ends) {
         return new SourcePosition(
-                offset, watermark, leads, LeaderEpochEnd.from(offset, ends), futureRecords, unreadSinceMillis);
+                offset, watermark, leads, LeaderEpochEnd.from(offset, ends), futureRecords, unreadSinceMillis, loadEnd);
     }
 
     SourcePosition stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
-        return new SourcePosition(offset, watermark, leads, readEnds, all, unreadSinceMillis);
+        return new SourcePosition(offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd);
     }
 
     SourcePosition withUnreadSince(long millis) {
-        return new SourcePosition(offset, watermark, leads, readEnds, futureRecords, millis);
+        return new SourcePosition(offset, watermark, leads, readEnds, futureRecords, millis, loadEnd);
+    }
+
+    SourcePosition loadingUntil(long end) {
+        return new SourcePosition(
+                offset, watermark, leads, readEnds, futureRecords, unreadSinceMillis, end > offset ? end : 0);
     }
 
     List<SlicePosition> segmentsOf(Slice slice) {
@@ -114,6 +125,7 @@ public record SourcePosition(
         List<SlicePosition> ahead =
                 moved.stream().filter(segment -> segment.offset() > lowest).toList();
         return at(lowest, highestThere, ahead)
+                .loadingUntil(loadEnd)
                 .stoppingBefore(futureRecords.stream())
                 .withUnreadSince(unreadSinceMillis);
     }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.commit;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -46,7 +47,8 @@ public final class DeadLetterWriter {
     public boolean add(KeyedTimer failed, long offset, String reason) {
         return count(add(
                 stage.deadLetterTopic(),
-                new DeadLetter(partition.index(), offset, failed.key(), null, failed.timer() + ": " + reason)));
+                new DeadLetter(
+                        partition.index(), Math.max(0, offset), failed.key(), null, failed.timer() + ": " + reason)));
     }
 
     public boolean addLate(Records records, int index, long watermark) {
@@ -62,17 +64,18 @@ public final class DeadLetterWriter {
         byte[] key = copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
         byte[] value =
                 copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
-        long offset = records.offsets()[index];
+        int source = PreloadOffsets.kafkaPartition(partition.index(), records.offsets()[index]);
+        long offset = PreloadOffsets.kafkaOffset(records.offsets()[index]);
         long millis = header > 0 ? Envelope.timestampOf(records, index) : records.timestamps()[index];
         Records.Oversized whole = records.oversizedAt(index);
         return add(
                 topic,
                 whole == null
-                        ? new DeadLetter(partition.index(), offset, key, value, reason)
+                        ? new DeadLetter(source, offset, key, value, reason)
                                 .withOwnHeaders(OutputRecords.headersOf(records, index, DeadLetter.MOST_OWN_HEADERS))
                                 .withTimestamp(millis)
                         : new DeadLetter(
-                                partition.index(),
+                                source,
                                 offset,
                                 key,
                                 value,

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -13,21 +15,40 @@ final class AppendTimes {
 
     private final Checkpoint start;
     private long passedMillis;
+    private long loadEnd;
     private @Nullable End ahead;
 
     AppendTimes(Checkpoint start) {
         this.start = start;
+        this.loadEnd = start.source().loadEnd();
         this.passedMillis = start.source().unreadSinceMillis();
     }
 
-    /** A range that has taken no row from the log can miss only the deletions of those that it takes from now on. */
-    void beginIfNew(long backlogEnd, long nowMillis) {
-        if (passedMillis == 0
-                && start.offset() <= backlogEnd
-                && start.source().readEnds().isEmpty()
-                && start.source().leads().isEmpty()) {
-            passedMillis = nowMillis;
+    /**
+     * A range that has taken no row from the log can miss only the deletions of those that it takes from now on, as long as it takes
+     * none that is {@linkplain DeletedRows deleted already}. If it may have taken some, it goes by the time when the job was created.
+     *
+     * @param endOffset where the partition ends now
+     */
+    void beginIfNew(InputState input, int partition, long endOffset, long nowMillis) {
+        if (passedMillis != 0) {
+            return;
         }
+        long backlogEnd = input.backlogEndOf(partition);
+        boolean isNew = start.offset() <= backlogEnd
+                && start.source().readEnds().isEmpty()
+                && start.source().leads().isEmpty()
+                && input.preloadOf(partition).isEmpty();
+        passedMillis = isNew
+                ? nowMillis
+                : input.tableLoad().map(TableLoad::startedMillis).orElse(0L);
+        if (input.tableLoad().isPresent()) {
+            loadEnd = Math.max(backlogEnd, isNew ? endOffset : loadEnd);
+        }
+    }
+
+    long loadEnd() {
+        return loadEnd;
     }
 
     void onRead(long endOffset, long askedMillis) {

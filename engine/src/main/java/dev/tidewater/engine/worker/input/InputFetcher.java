@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Gaps;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
@@ -20,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -73,6 +76,8 @@ public final class InputFetcher {
     private final IdlePartitions idlePartitions;
     private final InputBudget budget;
     private final TombstoneGuard tombstones;
+    private final DeletedRows deletedRows;
+    private final PreloadReader preloads;
     private IntPredicate takesTombstones = _ -> false;
     private IntPredicate needsWholeBacklog = _ -> false;
     private JobTopology layout;
@@ -114,6 +119,13 @@ public final class InputFetcher {
         this.stakes = stakes;
         this.acceptsCompaction = acceptsCompaction;
         this.tombstones = new TombstoneGuard(ports);
+        this.deletedRows = new DeletedRows(
+                ports.log(),
+                settings,
+                (partition, failed) ->
+                        queues.getOrDefault(partition, List.of()).forEach(queue -> onFailure(queue, failed)),
+                onInput);
+        this.preloads = new PreloadReader(ports, settings.blockBytes());
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastRoundNanos = ports.loop().nanos();
@@ -167,6 +179,9 @@ public final class InputFetcher {
                 queue.partition(), (partition, open) -> open.remove(queue) && open.isEmpty() ? null : open);
         queue.clear();
         budget.onClosed(queue);
+        if (!queues.containsKey(queue.partition())) {
+            deletedRows.forget(queue.partition());
+        }
     }
 
     private PartitionCheck newCheck(int stage) {
@@ -304,7 +319,8 @@ public final class InputFetcher {
         if (queue.isBlocked() || isTruncated(queue)) {
             return false;
         }
-        if (queue.readOffset() < 0
+        if (!mayTakeRecords(queue)
+                || deletedRows.isScanning(queue.partition())
                 || queue.queuedBytes() >= readAheadBytes()
                 || !budget.hasRoomIn(queue)
                 || now < queue.retryAtNanos) {
@@ -316,6 +332,11 @@ public final class InputFetcher {
             }
         }
         return true;
+    }
+
+    /** Only its checkpoint tells a table which rows it may take. Any other range can begin at a guess. */
+    private boolean mayTakeRecords(InputQueue queue) {
+        return queue.hasStarted() || (queue.readOffset() >= 0 && !guardsTombstones(layout.stageOf(queue.partition())));
     }
 
     /** What one worker found is in the layout for all later owners, since the log soon grows over the loss. */
@@ -354,7 +375,8 @@ public final class InputFetcher {
                 inFlight.remove(from);
                 roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
                 if (source.equals(layout.source(partition))) {
-                    onRead(partition, from, askedMillis, withoutLosses(partition, from.offset(), result), loan);
+                    withoutDeletedRows(partition, from.offset(), withoutLosses(partition, from.offset(), result))
+                            .ifPresent(usable -> onRead(partition, from, askedMillis, usable, loan));
                 }
                 if (loan != null) {
                     loan.onAnswered();
@@ -377,6 +399,10 @@ public final class InputFetcher {
     }
 
     private void readOn(int partition, Partition source, From from, int maxBytes, Consumer<Result<Records>> then) {
+        if (PreloadOffsets.contains(from.offset())) {
+            preloads.read(inputOf(partition), source.index(), from.offset(), maxBytes, then);
+            return;
+        }
         ports.log().readOn(source, from.offset(), from.epoch(), maxBytes, result -> {
             if (guardsTombstones(layout.stageOf(partition))) {
                 tombstones.prepareFor(source, result, () -> then.accept(result));
@@ -386,11 +412,26 @@ public final class InputFetcher {
         });
     }
 
-    private long backlogEndOf(int partition) {
-        return layout.inputs()
-                .get(layout.stageOf(partition))
-                .state()
-                .backlogEndOf(layout.locate(partition).index());
+    private InputState inputOf(int partition) {
+        return layout.inputs().get(layout.stageOf(partition)).state();
+    }
+
+    /** It is empty if the read is of no use yet. */
+    private Optional<Result<Records>> withoutDeletedRows(int partition, long offset, Result<Records> read) {
+        if (!guardsTombstones(layout.stageOf(partition)) || !(read instanceof Result.Ok<Records>(Records records))) {
+            return Optional.of(read);
+        }
+        long loadEnd = queues.getOrDefault(partition, List.of()).stream()
+                .filter(queue -> queue.readOffset() < queue.loadEnd())
+                .mapToLong(InputQueue::loadEnd)
+                .max()
+                .orElse(0);
+        if (loadEnd == 0) {
+            deletedRows.forget(partition);
+        }
+        return deletedRows
+                .dropFrom(partition, layout.source(partition), offset, records, loadEnd)
+                .map(Result::ok);
     }
 
     /** Others' topics have gaps of their own, where transactions end or compaction is wanted. */
@@ -401,14 +442,16 @@ public final class InputFetcher {
         }
         int stage = layout.stageOf(partition);
         List<InputQueue> open = queues.getOrDefault(partition, List.of());
-        if (takesTombstones.test(stage)) {
-            tombstones.beginNewRanges(open, backlogEndOf(partition));
+        if (takesTombstones.test(stage) && read instanceof Result.Ok<Records>(Records records)) {
+            tombstones.beginNewRanges(open, inputOf(partition), source.index(), records.endOffset());
         }
         if (guardsTombstones(stage)) {
             return tombstones.stopAtOldGap(source, offset, open, read);
         }
         // A table that needs every version would join later records with an older one that it has already read.
-        long allowedUntil = takesTombstones.or(needsWholeBacklog).test(stage) ? 0 : backlogEndOf(partition);
+        long allowedUntil = takesTombstones.or(needsWholeBacklog).test(stage)
+                ? 0
+                : inputOf(partition).backlogEndOf(source.index());
         long countsFrom = acceptsCompaction.test(stage) ? Long.MAX_VALUE : allowedUntil;
         return Gaps.stopAtRemoved(source, offset, countsFrom, read);
     }
@@ -426,7 +469,9 @@ public final class InputFetcher {
                     }
                     queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));
                     boolean paidFor = loan == null ? budget.hasRoomIn(queue) : loan.isFor(queue);
-                    if (paidFor && queue.queuedBytes() < 2L * queueBytes) {
+                    if (paidFor
+                            && (queue.hasStarted() || !guardsTombstones(layout.stageOf(partition)))
+                            && queue.queuedBytes() < 2L * queueBytes) {
                         queue.offer(batch, from.epoch());
                     }
                     if (queue.hasStarted()
@@ -460,7 +505,7 @@ public final class InputFetcher {
 
     /** A range that was put at the end of a quiet partition, as by an import or a reset, has no read yet to tell a loss by. */
     private void lookBack(InputQueue queue) {
-        if (queue.lookedBack || queue.readOffset() == 0) {
+        if (queue.lookedBack || queue.readOffset() <= 0) {
             return;
         }
         queue.lookedBack = true;

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -10,6 +11,9 @@ final class InputProblems {
 
     static String of(
             Result.Failed<?> failed, JobTopology.Input input, Partition partition, long offset, boolean betweenStages) {
+        if (PreloadOffsets.contains(offset)) {
+            return "cannot read the older rows of " + partition + " from the store: " + failed.detail();
+        }
         String stage = input.stage();
         return switch (failed.fault()) {
             case TRIMMED ->

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -198,6 +199,11 @@ public final class InputQueue {
         return appendTimes == null ? 0 : appendTimes.passTo(position);
     }
 
+    /** See {@link SourcePosition#loadEnd}. */
+    public long loadEnd() {
+        return appendTimes == null ? 0 : appendTimes.loadEnd();
+    }
+
     Optional<AppendTimes> appendTimes() {
         return Optional.ofNullable(appendTimes);
     }
@@ -236,7 +242,12 @@ public final class InputQueue {
     }
 
     public long lag() {
-        return Math.max(0, endOffset - position());
+        return distance(position(), endOffset);
+    }
+
+    /** How much is left of a preload file cannot be told from its offsets, so it counts as the whole partition. */
+    private static long distance(long offset, long end) {
+        return PreloadOffsets.contains(offset) ? Math.max(1, end) : Math.max(0, end - offset);
     }
 
     /**
@@ -245,7 +256,7 @@ public final class InputQueue {
      */
     public long reportedLag(long committedOffset) {
         long end = Math.max(endOffset, watchedEnd);
-        return end == UNSEEN || isBlocked() ? RangeStatus.UNKNOWN : Math.max(0, end - committedOffset);
+        return end == UNSEEN || isBlocked() ? RangeStatus.UNKNOWN : distance(committedOffset, end);
     }
 
     /** What it waits for once it has been emptied, unless it is at the end of its partition. */
@@ -501,7 +512,8 @@ public final class InputQueue {
             // An oversized record will be rejected, and tells nothing of the time.
             boolean whole = !records.isOversized(i);
             if (offset >= readOffset) {
-                after = whole ? clock.after(records, i) : WatermarkRule.NONE;
+                // A preload file mixes partitions, and the times of one would make the records of another late.
+                after = whole && !PreloadOffsets.contains(offset) ? clock.after(records, i) : WatermarkRule.NONE;
             }
             if (after == WatermarkRule.HOLD) {
                 untilOffset = offset;

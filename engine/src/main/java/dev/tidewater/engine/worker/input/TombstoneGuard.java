@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Records.Flaw;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.InputState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,10 @@ final class TombstoneGuard {
     }
 
     /** Even for a table that blocks at every gap, since an upgrade may have it accept compaction. */
-    void beginNewRanges(List<InputQueue> queues, long backlogEnd) {
+    void beginNewRanges(List<InputQueue> queues, InputState input, int partition, long endOffset) {
         long nowMillis = Math.min(ports.loop().wallMillis(), ports.log().nowMillis());
-        queues.forEach(queue -> queue.appendTimes().ifPresent(times -> times.beginIfNew(backlogEnd, nowMillis)));
+        queues.forEach(queue ->
+                queue.appendTimes().ifPresent(times -> times.beginIfNew(input, partition, endOffset, nowMillis)));
     }
 
     /** @param queues the partition's, of which any may take the read */

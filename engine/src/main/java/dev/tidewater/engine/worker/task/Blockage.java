@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.migration.TermContext;
@@ -28,7 +29,8 @@ final class Blockage {
     void block(CallSite at, long position, String why, @Nullable Throwable error) {
         // The job's code may quote a whole record, and this goes into every heartbeat.
         String cause = why.length() > MOST_CAUSE_CHARS ? why.substring(0, MOST_CAUSE_CHARS) + "..." : why;
-        problem = "blocked at offset " + position + ": " + cause + ". To go on without it: " + at.skipCommand();
+        problem = "blocked at " + (PreloadOffsets.contains(position) ? at : "offset " + position) + ": " + cause
+                + ". To go on without it: " + at.skipCommand();
         // A call that hung may throw when it is retried, and that is news.
         if (!at.equals(site) || (error != null && !threw)) {
             LOG.error("{} is {}", subject, problem, error);

@@ -179,7 +179,7 @@ public final class RangeProcessor {
                 && changes.isEmpty()
                 && !firstSight
                 && future.isEmpty()) {
-            sealed = sealed.withUnreadSince(unreadSinceMillis);
+            sealed = sealed.withUnreadSince(unreadSinceMillis, input.loadEnd());
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
@@ -189,7 +189,7 @@ public final class RangeProcessor {
         byte[] groups = changes.drain();
         JournalRecord.Section section =
                 new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes);
-        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis);
+        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis, input.loadEnd());
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));

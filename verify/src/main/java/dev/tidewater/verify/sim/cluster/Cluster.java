@@ -328,17 +328,22 @@ public final class Cluster {
 
     /** Sets what controllers that start from now on are told of earlier jobs. */
     public void abandon(String instance) {
-        site = new Site(site.kafkaCluster(), List.of(instance), site.recoveredJob());
+        site = new Site(site.kafkaCluster(), List.of(instance), site.recoveredJob(), site.topicsWithOldRows());
     }
 
     /** Controllers that start from now on have {@code --recover-job}. */
     public void recover(String instance) {
-        site = new Site(site.kafkaCluster(), site.abandonedJobs(), Optional.of(instance));
+        site = new Site(site.kafkaCluster(), site.abandonedJobs(), Optional.of(instance), site.topicsWithOldRows());
+    }
+
+    /** Controllers that start from now on have {@code --accept-old-rows}. */
+    public void acceptOldRows(String topic) {
+        site = new Site(site.kafkaCluster(), site.abandonedJobs(), site.recoveredJob(), List.of(topic));
     }
 
     /** Sets the id that Kafka has, for controllers that start from now on. */
     public void nameKafka(String clusterId) {
-        site = new Site(clusterId, site.abandonedJobs(), site.recoveredJob());
+        site = new Site(clusterId, site.abandonedJobs(), site.recoveredJob(), site.topicsWithOldRows());
     }
 
     public Job job() {

@@ -28,6 +28,11 @@ final class HiddenRecords {
         compacted.add(offset);
     }
 
+    void undoCompaction() {
+        removed.removeAll(compacted);
+        compacted.clear();
+    }
+
     boolean isCompacted(long offset) {
         return !compacted.isEmpty() && compacted.contains(offset);
     }

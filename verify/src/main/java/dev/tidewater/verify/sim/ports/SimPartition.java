@@ -363,6 +363,27 @@ public final class SimPartition {
         cleaner.removeByKey(batches.subList(0, replicatedBatches));
     }
 
+    /** A replica takes over whose cleaner has done all that it could, and has removed the tombstones that are older than a time. */
+    public void electCleanedReplica(long expiredBeforeMillis) {
+        compactByKey();
+        for (StoredBatch batch : batches.subList(0, replicatedBatches)) {
+            for (int i = 0; i < batch.entries().size(); i++) {
+                if (batch.millis() < expiredBeforeMillis
+                        && batch.entries().get(i).value() == null) {
+                    hidden.compact(batch.base() + i);
+                }
+            }
+        }
+        changeLeader();
+    }
+
+    /** A replica takes over whose cleaner has yet to run. */
+    public void electUncleanedReplica() {
+        hidden.undoCompaction();
+        cleaner.onCutBackTo(0);
+        changeLeader();
+    }
+
     /** As on a reassignment: the new leader knows only the producers whose batches it could still fetch. */
     public void rebuildFromRecords() {
         producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
@@ -431,13 +452,13 @@ public final class SimPartition {
 
     void read(long offset, int namedEpoch, int maxBytes, Consumer<Result<Records>> then) {
         if (offset < hidden.stableEnd(extent().end()) || offset > endOf(batches.size())) {
-            then.accept(fetch(offset, namedEpoch, maxBytes));
+            then.accept(fetch(offset, namedEpoch, maxBytes).map(records -> records.servedIn(leaderEpoch())));
             return;
         }
         Runnable answer = new Runnable() {
             @Override
             public void run() {
-                then.accept(fetch(offset, namedEpoch, maxBytes));
+                then.accept(fetch(offset, namedEpoch, maxBytes).map(records -> records.servedIn(leaderEpoch())));
             }
         };
         readers.add(answer);

@@ -1,0 +1,131 @@
+package dev.tidewater.engine.controller.tables;
+
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.keyspace.EarlierCounts;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The first distinct keys of each partition of an input. They are its oldest, so they show whether the topic has gained partitions: a
+ * growth moves at least half of all keys.
+ */
+public record KeySample(int partitions, List<Key> keys) {
+    private static final int KEYS_PER_PARTITION = 128;
+
+    /** For a partition that has few keys and a long history. */
+    private static final int MAX_RECORDS_PER_PARTITION = 100_000;
+
+    private static final int READ_BYTES = 128 << 10;
+
+    /** A key, and the partition in which it was found. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    public record Key(byte[] bytes, int partition) {}
+
+    /** Whether its misplaced keys are where fewer partitions would put them. With another partitioner only about half would be. */
+    boolean showsGrowth(Partitioner partitioner) {
+        int explained = 0;
+        int unexplained = 0;
+        for (Key key : keys) {
+            EarlierCounts counts = new EarlierCounts(partitioner, key.bytes(), partitions);
+            if (!counts.canExplain(key.partition())) {
+                unexplained++;
+            } else if (counts.presentPartition() != key.partition()) {
+                explained++;
+            }
+        }
+        return explained > 4 * unexplained;
+    }
+
+    /** @param extents one for each of the partitions */
+    public static void take(
+            LeaderContext context, List<Partition> partitions, List<Log.Extent> extents, Consumer<KeySample> then) {
+        new Sampling(context, partitions, extents, then).begin(0);
+    }
+
+    private static final class Sampling {
+        private final LeaderContext context;
+        private final List<Partition> partitions;
+        private final List<Log.Extent> extents;
+        private final Consumer<KeySample> then;
+        private final Backoff backoff;
+        private final List<Key> keys = new ArrayList<>();
+        private final Set<ByteBuffer> seen = new HashSet<>();
+        private int recordsRead;
+
+        Sampling(
+                LeaderContext context, List<Partition> partitions, List<Log.Extent> extents, Consumer<KeySample> then) {
+            this.context = context;
+            this.partitions = partitions;
+            this.extents = extents;
+            this.then = then;
+            this.backoff = new Backoff(context.ports().loop());
+        }
+
+        void begin(int from) {
+            seen.clear();
+            recordsRead = 0;
+            IntStream.range(from, partitions.size())
+                    .filter(index ->
+                            extents.get(index).start() < extents.get(index).end())
+                    .findFirst()
+                    .ifPresentOrElse(
+                            index -> read(index, extents.get(index).start()),
+                            () -> then.accept(new KeySample(partitions.size(), keys)));
+        }
+
+        /** It waits neither for an open transaction nor for damage to be mended, since the job reports those once it runs. */
+        private void read(int index, long offset) {
+            Log log = context.ports().log();
+            Partition partition = partitions.get(index);
+            log.read(partition, offset, READ_BYTES, result -> {
+                switch (result) {
+                    case Result.Ok<Records>(Records records) -> {
+                        backoff.succeeded();
+                        if (add(index, records)
+                                && records.nextOffset() > offset
+                                && records.nextOffset() < extents.get(index).end()) {
+                            read(index, records.nextOffset());
+                        } else {
+                            begin(index + 1);
+                        }
+                    }
+                    case Result.Failed<Records> failed
+                    when failed.fault() == Result.Fault.TRIMMED ->
+                        backoff.<Log.Extent>persist(
+                                answer ->
+                                        log.extent(partition, context.obstacle().watching("create the job", answer)),
+                                extent -> read(index, extent.start()));
+                    case Result.Failed<Records> failed
+                    when failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.REFUSED -> {
+                        context.obstacle().noteIfFailed("read the first records of " + partition, failed);
+                        backoff.retry(failed.detail(), () -> read(index, offset));
+                    }
+                    case Result.Failed<Records> _ -> begin(index + 1);
+                }
+            });
+        }
+
+        /** Returns whether it wants more. */
+        private boolean add(int index, Records records) {
+            for (int i = 0; i < records.count() && seen.size() < KEYS_PER_PARTITION; i++) {
+                byte[] key = TableSorter.keyOf(records, i);
+                if (key.length > 0 && seen.add(ByteBuffer.wrap(key))) {
+                    keys.add(new Key(key, index));
+                }
+            }
+            recordsRead += records.count();
+            return seen.size() < KEYS_PER_PARTITION && recordsRead < MAX_RECORDS_PER_PARTITION;
+        }
+    }
+}

@@ -1,0 +1,6 @@
+/**
+ * Prepares the load of a table whose topic has gained partitions, before the job is created. Such a topic has a key's older records on
+ * one partition and its newer ones on another. The controller sorts the older part of the topic by its keys' present partitions, and each
+ * range reads its share of that before it reads Kafka.
+ */
+package dev.tidewater.engine.controller.tables;
