@@ -4,6 +4,7 @@ import dev.tidewater.verify.sim.fleet.FleetSimulation;
 import dev.tidewater.verify.sim.fleet.FleetStage;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Violation;
 import java.io.PrintWriter;
@@ -32,7 +33,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--job",
             paramLabel = "JOB",
             description =
-                    "LEDGER (the default), WORKING_SETS for its failovers, ALARMS for timers, windows and stages, JITTERY_ALARMS for those on unsteady clocks, INPUTS or OUTPUTS for topics that change, REQUESTS for calls to services, POISON for skips and stalls, HANGS for calls that are slow or hang, SAVED_LEDGER or SAVED_ALARMS for savepoints, or STOPPED_LEDGER or STOPPED_ALARMS for those that stop their job.")
+                    "LEDGER (the default), WORKING_SETS for its failovers, ALARMS for timers, windows and stages, JITTERY_ALARMS for those on unsteady clocks, INPUTS or OUTPUTS for topics that change, TABLES for the load of a table, REQUESTS for calls to services, POISON for skips and stalls, HANGS for calls that are slow or hang, SAVED_LEDGER or SAVED_ALARMS for savepoints, or STOPPED_LEDGER or STOPPED_ALARMS for those that stop their job.")
     private SimulatedJob job = SimulatedJob.LEDGER;
 
     @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
@@ -118,8 +119,9 @@ public final class SimulateCommand implements Callable<Integer> {
             out.printf("seed %d FAILED: %s%n", failed.seed(), reason);
         });
         if (coverage) {
-            Stream<Enum<?>> saving = Stream.<Enum<?>>concat(
-                            Stream.of(SaveSituation.values()), Stream.of(InputSituation.values()))
+            Stream<Enum<?>> saving = Stream.<Enum<?>[]>of(
+                            SaveSituation.values(), InputSituation.values(), TableSituation.values())
+                    .flatMap(Stream::of)
                     .filter(mark -> campaign.coverage().count(mark) > 0);
             for (Enum<?> mark : Stream.concat(Campaign.MARKS.stream(), saving).toList()) {
                 String kind = mark.getDeclaringClass().getSimpleName();

@@ -7,6 +7,8 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -14,6 +16,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -122,6 +125,7 @@ final class TableSimulation extends Simulation {
         while (timeline().now() < calmNanos) {
             timeline().runFor(scenario.stormNanos() / 100);
             change(dice.below(keys / 2) * 2 + 1, timeline().wallMillis());
+            perhapsCutOrJoin();
             followAdviceIfRefused();
         }
         calm();
@@ -185,7 +189,8 @@ final class TableSimulation extends Simulation {
     }
 
     private void change(int key, long millis) {
-        String row = "v" + versions++ + "-".repeat(dice.below(200));
+        String row = "v" + versions++
+                + "-".repeat(dice.below(Math.min(1000, scenario.settings().commitBytes() / 8)));
         sendRow("k" + key, Optional.of(row).filter(_ -> dice.chance(0.7)), millis);
     }
 
@@ -204,6 +209,23 @@ final class TableSimulation extends Simulation {
         Entry entry = new Entry(
                 Codecs.STRING.encode(key), value.map(Codecs.STRING::encode).orElse(null), List.of());
         partitions.get(scenario.partitionOf(key, partitions.size())).produce(List.of(entry), millis, 0);
+    }
+
+    /** The operator's own orders seldom meet a range of the table while it reads its preload file. */
+    private void perhapsCutOrJoin() {
+        List<RangeStatus> loading = operator.status().stream()
+                .flatMap(status -> status.ranges().stream())
+                .filter(range -> PreloadOffsets.contains(range.offset()))
+                .toList();
+        if (!loading.isEmpty() && dice.chance(0.2)) {
+            Range range = dice.pick(loading).range();
+            operator.client()
+                    .command(
+                            range.slice().equals(Slice.ALL)
+                                    ? new Command.Split(Optional.of(range.toString()))
+                                    : new Command.Merge(Optional.of((long) range.partition())),
+                            _ -> {});
+        }
     }
 
     private void followAdviceIfRefused() {

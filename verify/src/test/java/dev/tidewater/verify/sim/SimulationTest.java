@@ -6,6 +6,7 @@ import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -61,6 +62,17 @@ class SimulationTest {
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
+    }
+
+    @Test
+    void aNewJobLoadsItsTableRightlyWhateverThePastOfItsTopic() {
+        Campaign campaign = Campaign.run(SimulatedJob.TABLES, 1, 150, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(TableSituation.values())
+                .allMatch(situation -> campaign.coverage().count(situation) > 0);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
@@ -186,7 +187,9 @@ public final class OwnershipChecker {
     void onCommit(JournalRecord.Commit commit) {
         for (JournalRecord.Section section : commit.sections()) {
             Tenure tenure = owned(section.epoch(), commit.term());
-            if (tenure.ended || section.offset() < tenure.offset) {
+            boolean beginsInAPreloadFile =
+                    tenure.checkpoint == null && tenure.offset == 0 && PreloadOffsets.contains(section.offset());
+            if (tenure.ended || (section.offset() < tenure.offset && !beginsInAPreloadFile)) {
                 throw new Violation("P4", section.epoch() + " commits offset " + section.offset() + " after its time");
             }
             tenure.offset = section.offset();
