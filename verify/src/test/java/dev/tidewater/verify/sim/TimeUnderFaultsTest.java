@@ -28,6 +28,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -782,12 +783,7 @@ class TimeUnderFaultsTest {
 
         Log.Extent extent = last.extent();
         assertThat(extent.end()).isGreaterThan(fencedEnd);
-        KnownBug.expectFailure(
-                "H22",
-                "records kept",
-                () -> assertThat(extent.end() - extent.start())
-                        .as("records kept")
-                        .isLessThanOrEqualTo(1));
+        assertThat(extent.end() - extent.start()).as("records kept").isOne();
     }
 
     /** The worker restarts on a machine that is two hours ahead, with a broker that does not lead its journal. The third may be down. */
@@ -995,7 +991,7 @@ class TimeUnderFaultsTest {
     }
 
     private List<String> problems() {
-        return status().problems();
+        return status().problems().stream().map(Problem::text).toList();
     }
 
     private JobStatus status() {
