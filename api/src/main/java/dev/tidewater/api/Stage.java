@@ -204,8 +204,8 @@ public final class Stage<K, V> {
         }
 
         // Loads a topic that has gained partitions. Off by default, since in other inputs a misplaced record is a
-        // mistake. Turn it
-        // on for a stage of your own that keeps a table. No gain was measured. See journal/decisions/grown-tables.md.
+        // mistake. Turn it on for a stage of your own that keeps a table. No gain was measured. See
+        // journal/decisions/grown-tables.md.
         /**
          * Says that the input holds the rows of a table. A new job then also loads the records that lie where their keys belonged before the
          * topic gained partitions. A stage that is {@link #takingTombstones}, and the source of {@code asTable()}, need not say so.

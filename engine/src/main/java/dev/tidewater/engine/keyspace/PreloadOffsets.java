@@ -38,6 +38,11 @@ public final class PreloadOffsets {
         return contains(offset) ? (int) (offset >> OFFSET_BITS) & ((1 << PARTITION_BITS) - 1) : partition;
     }
 
+    /** A range's position as users are told it. Within its preload file, a range has passed nothing in Kafka. */
+    public static long shown(long position) {
+        return contains(position) ? 0 : position;
+    }
+
     public static long kafkaOffset(long offset) {
         return contains(offset) ? offset & ((1L << OFFSET_BITS) - 1) : offset;
     }

@@ -118,9 +118,8 @@ final class JobOptions {
     private Optional<String> recoveredJob = Optional.empty();
 
     // Lets a new job load a table that has gained partitions and been compacted since. Off by default, since a row
-    // whose
-    // tombstone has expired would come back. Turn it on when no row has been deleted since the topic grew. No gain was
-    // measured. See journal/decisions/grown-tables.md.
+    // whose tombstone has expired would come back. Turn it on when no row has been deleted since the topic grew.
+    // No gain was measured. See journal/decisions/grown-tables.md.
     @Option(
             names = "--accept-old-rows",
             paramLabel = "TOPIC",

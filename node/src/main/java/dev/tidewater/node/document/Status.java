@@ -190,7 +190,7 @@ public record Status(
                     status.range().slice().until(),
                     status.epoch().number(),
                     lowerCase(status.phase()),
-                    PreloadOffsets.contains(status.offset()) ? 0 : status.offset(),
+                    PreloadOffsets.shown(status.offset()),
                     status.lag(),
                     status.watermark(),
                     status.eventsPerSecond(),

@@ -11,6 +11,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
@@ -82,7 +83,7 @@ final class JobRoutes {
     private static Response view(ReadAnswer answer) {
         Map<String, String> position = Map.of(
                 "Tidewater-Epoch", Long.toString(answer.epoch().number()),
-                "Tidewater-Offset", Long.toString(Math.max(0, answer.offset())));
+                "Tidewater-Offset", Long.toString(PreloadOffsets.shown(answer.offset())));
         return answer.view()
                 .map(view -> new Response(HTTP_OK, position, view))
                 .orElseGet(() -> Response.error(HTTP_NOT_FOUND, "the job has no state for this key")

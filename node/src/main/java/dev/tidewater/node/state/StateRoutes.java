@@ -9,6 +9,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.StoredState;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -151,7 +152,7 @@ public final class StateRoutes {
         out.writeFieldName("key");
         JsonValues.write(out, mayDecode ? stage.keyCodec() : Codecs.STRING, key, 0, key.length);
         out.writeNumberField("epoch", answer.epoch().number());
-        out.writeNumberField("offset", Math.max(0, answer.offset()));
+        out.writeNumberField("offset", PreloadOffsets.shown(answer.offset()));
 
         if (state.isPresent() && !state.get().isValue()) {
             writeEntries(out, state.get(), new CellReader().reset(found));

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.remedies;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
@@ -182,8 +183,10 @@ final class InputResetter {
     }
 
     private static String cost(Loss loss, List<RangeStatus> ranges, Log.Extent extent, long to) {
-        LongSummaryStatistics reached =
-                ranges.stream().mapToLong(RangeStatus::offset).summaryStatistics();
+        LongSummaryStatistics reached = ranges.stream()
+                .mapToLong(RangeStatus::offset)
+                .map(PreloadOffsets::shown)
+                .summaryStatistics();
         String some = ranges.size() > 1 ? ", for the keys that have not passed them" : "";
         return switch (loss) {
             case RECREATED ->

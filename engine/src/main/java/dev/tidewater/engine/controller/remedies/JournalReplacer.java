@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.JournalWatch;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.AppliedRemedy;
@@ -111,7 +112,7 @@ public final class JournalReplacer {
                 : watch.lostOwners().stream().map(Member::id).collect(Collectors.joining(", "));
         String places = fallbacks.stream()
                 .limit(MAX_LISTED)
-                .map(it -> "\n  " + it.range() + " goes on at offset " + it.offset() + " of "
+                .map(it -> "\n  " + it.range() + " goes on at offset " + PreloadOffsets.shown(it.offset()) + " of "
                         + state.layout().locate(it.range().partition()) + ".")
                 .collect(Collectors.joining());
         return new Assessment.Possible(

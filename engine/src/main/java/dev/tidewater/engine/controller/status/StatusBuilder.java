@@ -14,6 +14,7 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Counters;
@@ -300,7 +301,8 @@ public final class StatusBuilder {
                             .of(
                                     range.range(),
                                     range.range() + placeOf(range.range())
-                                            + " has lost one owner after another at offset " + range.offset()
+                                            + " has lost one owner after another at offset "
+                                            + PreloadOffsets.shown(range.offset())
                                             + ". If their logs show that a record from there on kills them, mend the job or use"
                                             + " 'tidewater skip-record --force'")
                             .withRemedy("tidewater skip-record --force")));

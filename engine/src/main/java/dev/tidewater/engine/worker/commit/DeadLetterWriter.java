@@ -48,7 +48,11 @@ public final class DeadLetterWriter {
         return count(add(
                 stage.deadLetterTopic(),
                 new DeadLetter(
-                        partition.index(), Math.max(0, offset), failed.key(), null, failed.timer() + ": " + reason)));
+                        partition.index(),
+                        PreloadOffsets.shown(offset),
+                        failed.key(),
+                        null,
+                        failed.timer() + ": " + reason)));
     }
 
     public boolean addLate(Records records, int index, long watermark) {

@@ -14,7 +14,8 @@ final class InputProblems {
     static Problem of(
             Result.Failed<?> failed, JobTopology.Input input, Partition partition, long offset, boolean betweenStages) {
         if (PreloadOffsets.contains(offset)) {
-            return "cannot read the older rows of " + partition + " from the store: " + failed.detail();
+            return InputProblem.INPUT_UNAVAILABLE.of(
+                    partition, "cannot read the older rows of " + partition + " from the store: " + failed.detail());
         }
         String stage = input.stage();
         String toStart = reset(stage, "earliest");
@@ -56,7 +57,8 @@ final class InputProblems {
     static Problem noRoom(Partition partition, long offset, int bytes) {
         return InputProblem.LARGE_RECORD_WAITING.of(
                 partition,
-                "the record at offset " + offset + " of " + partition + " takes " + bytes
+                (PreloadOffsets.contains(offset) ? "an older row" : "the record at offset " + offset) + " of "
+                        + partition + " takes " + bytes
                         + " bytes, and this worker's room for large records is held by ranges that stand still. Get those going,"
                         + " or add workers");
     }

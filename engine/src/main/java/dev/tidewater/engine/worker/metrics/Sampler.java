@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.metrics;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
@@ -98,7 +99,7 @@ public final class Sampler {
             draftRejects.add(new Vitals.Reject(
                     loop.wallMillis(),
                     range,
-                    records.offsets()[index],
+                    PreloadOffsets.kafkaOffset(records.offsets()[index]),
                     length > 0 ? Arrays.copyOfRange(records.data(), start, start + length) : new byte[0],
                     reason.substring(0, Math.min(reason.length(), LONGEST_REASON))));
         }
