@@ -14,7 +14,7 @@
 | The controller sorts the older rows into files, which ranges read first. | One more read of the topic, and two sorts on one machine. | won |
 
 The sort is `SstSorter`, which restores and imports use too. A record in a file has a negative offset, so a range's position is still one number, and the models of moves and commits still describe it.
-The price is that each place which shows an offset must go through `PreloadOffsets`. The first version missed six: the console's rejects, the lag of a range with no owner, and four messages.
+The price is that each place which shows an offset must go through `PreloadOffsets`. The first version missed five: the console's rejects and four messages.
 
 "The present partition wins" is not enough. With 4, 6 and then 8 partitions, a key can be back where it began while its newest record lies where 6 put it. So `KeyHistory` goes by the
 counts that lead to each partition, and by timestamps only where those allow either order.

@@ -7,7 +7,6 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -142,7 +141,7 @@ final class RangeProgress {
             boolean heldByProducer = atWork && told.waitsFor().equals(Optional.of(Wait.TRANSACTION));
             track.seenWell |= idle || heldByProducer || (track.offset != -1 && told.offset() != track.offset);
             track.offset = told.offset();
-            track.end = PreloadOffsets.shown(told.offset()) + Math.max(0, told.lag());
+            track.end = told.offset() + Math.max(0, told.lag());
             if (atWork && now - track.wellNanos < TRUST_NANOS) {
                 return told;
             }
@@ -172,8 +171,7 @@ final class RangeProgress {
     private long lagOf(EpochState tenure, Track track) {
         Optional<InputEnds.End> asked =
                 ends.of(tenure.range().partition()).filter(end -> end.askedNanos() > track.wellNanos);
-        long lag =
-                Math.max(track.end, asked.map(InputEnds.End::offset).orElse(-1L)) - PreloadOffsets.shown(track.offset);
+        long lag = Math.max(track.end, asked.map(InputEnds.End::offset).orElse(-1L)) - track.offset;
         boolean incomparable =
                 asked.filter(end -> end.offset() == RangeStatus.UNKNOWN).isPresent();
         if (incomparable || track.offset < 0 || (lag <= 0 && asked.isEmpty())) {
