@@ -5,7 +5,19 @@
   <artifactId>tidewater</artifactId>
   <version>0.2.0-SNAPSHOT</version>
   <packaging>pom</packaging>
+  <name>Tidewater</name>
   <description>A stateful stream processor that rescales live, by lazy post-copy.</description>
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0</url>
+    </license>
+  </licenses>
+  <developers>
+    <developer>
+      <name>The Tidewater maintainers</name>
+    </developer>
+  </developers>
 
   <modules>
     <module>api</module>
@@ -321,7 +333,43 @@
       </modules>
     </profile>
     <profile>
-      <!-- What `./tidewater test` builds with: format, warnings, Error Prone and NullAway all fail the build. -->
+      <!--
+        It adds the jars of sources and Javadoc that a Maven repository wants. Off by default, since no run needs them.
+        Turn it on for a release. See journal/decisions/running-the-tests.md.
+      -->
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration>
+              <doclint>all,-missing</doclint>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- What `./tidewater lint` builds with: format, warnings, Error Prone and NullAway all fail the build. -->
       <!--
         It finds mistakes before any test runs. Off by default, so that a first build or a demo does not wait for the
         checks: the strict build took 1:06. Turn it on before a commit. What it finds was not counted. See

@@ -147,7 +147,7 @@ class LoneCopyIT {
     private static void useKafka39() {
         assumeTrue(
                 Files.exists(Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
-                "'./tidewater test' fetches Kafka 3.9");
+                "'./tidewater test all' fetches Kafka 3.9");
         System.setProperty(VERSION, "3.9");
     }
 

@@ -16,7 +16,7 @@ final class OnKafka39 implements BeforeAllCallback, AfterAllCallback {
     public void beforeAll(ExtensionContext context) {
         assumeTrue(
                 Files.exists(Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
-                "Kafka 3.9 has not been fetched; './tidewater test' does that");
+                "Kafka 3.9 has not been fetched; './tidewater test all' does that");
         System.setProperty(PROPERTY, "3.9");
     }
 

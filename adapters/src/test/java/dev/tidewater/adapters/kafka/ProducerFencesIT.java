@@ -73,7 +73,7 @@ class ProducerFencesIT {
                 version.equals("4.4")
                         || Files.exists(
                                 Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
-                "'./tidewater test' fetches Kafka 3.9");
+                "'./tidewater test all' fetches Kafka 3.9");
         System.setProperty(VERSION, version);
     }
 

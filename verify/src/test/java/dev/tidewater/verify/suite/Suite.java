@@ -22,7 +22,10 @@ import picocli.CommandLine.Parameters;
  * Runs the tests of every module, once all are built. Maven would start a module's tests only when those of the modules
  * below it had ended, and could not keep the simulator from starving a real cluster. See journal/decisions/running-the-tests.md.
  */
-@Command(name = "tidewater test", description = "Builds strictly, and runs the tests.", sortOptions = false)
+@Command(
+        name = "tidewater test",
+        description = "Builds, and runs the quick tests or those that are named.",
+        sortOptions = false)
 public final class Suite implements Callable<Integer> {
     /** A cluster needs two or three, but takes more while its JVMs start, and its failure detector is watching. */
     private static final int CORES_PER_LANE = 8;
@@ -39,8 +42,11 @@ public final class Suite implements Callable<Integer> {
     @Parameters(
             paramLabel = "NAME",
             description = "Only the classes that have this in their full name, such as ChaosIT or worker.cache."
-                    + " 'unit' names those that start no cluster and search no seeds.")
+                    + " 'unit' names those that start no cluster and search no seeds, and 'all' names every test.")
     private List<String> names = new ArrayList<>();
+
+    @Option(names = "--without-quick", description = "Leaves out the tests that run when none is named.")
+    private boolean withoutQuick;
 
     @Option(
             names = "--lanes",
@@ -111,8 +117,14 @@ public final class Suite implements Callable<Integer> {
     }
 
     private boolean isWanted(Kind kind, String className) {
-        return names.isEmpty()
-                || names.stream().anyMatch(name -> name.equals("unit") ? kind == Kind.UNIT : className.contains(name));
+        if (QuickTests.include(kind, className) && (withoutQuick || names.isEmpty())) {
+            return !withoutQuick;
+        }
+        return names.stream().anyMatch(name -> switch (name) {
+            case "all" -> true;
+            case "unit" -> kind == Kind.UNIT;
+            default -> className.contains(name);
+        });
     }
 
     private void run(Batch batch, ProcessBuilder command, Progress progress) {

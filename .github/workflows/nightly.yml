@@ -1,0 +1,23 @@
+name: Nightly seeds
+on:
+  schedule:
+    - cron: "17 2 * * *"
+  workflow_dispatch:
+permissions:
+  contents: read
+jobs:
+  simulate:
+    runs-on: ubuntu-latest
+    timeout-minutes: 300
+    strategy:
+      fail-fast: false
+      matrix:
+        job:
+          [LEDGER, WORKING_SETS, ALARMS, JITTERY_ALARMS, INPUTS, OUTPUTS, REQUESTS, POISON, HANGS, SAVED_LEDGER, SAVED_ALARMS,
+           STOPPED_LEDGER, STOPPED_ALARMS]
+    steps:
+      - uses: actions/checkout@v4
+      - uses: actions/setup-java@v4
+        with: { distribution: temurin, java-version: 25, cache: maven }
+      # Each night takes seeds that no earlier night has had.
+      - run: ./tidewater simulate --job ${{ matrix.job }} --seeds 2000 --from $((GITHUB_RUN_NUMBER * 10000))

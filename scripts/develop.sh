@@ -1,0 +1,49 @@
+# shellcheck shell=bash disable=SC2154 # the launcher sets $home and $run
+# The launcher's commands for people who work on Tidewater itself. The launcher sources this file.
+
+build_strictly() {
+  echo "Building Tidewater, and checking its format and warnings ..." >&2
+  # Maven sees no reason to compile again what it compiled without the checks, so that would never be checked.
+  local classes
+  for classes in "$home"/*/target/{classes,test-classes}; do
+    [[ -f $run/checked && -z $(find "$classes" -name '*.class' -newer "$run/checked" 2>/dev/null | head -n 1) ]] ||
+      rm -rf "$classes"
+  done
+  package -Pstrict
+  touch "$run/checked"
+}
+
+lint() {
+  locked build_strictly
+  if command -v shellcheck >/dev/null; then
+    (cd "$home" && shellcheck -x tidewater .ci/run scripts/*)
+  else
+    echo "tidewater: found no shellcheck, so the scripts are not checked." >&2
+  fi
+}
+
+run_tests() {
+  case " $* " in
+    *" all "*) lint ;;
+    *) locked package ;;
+  esac
+  [ $# = 0 ] || fetch_old_kafka
+  local target=$home/verify/target
+  # shellcheck disable=SC2046 # the options are split into words on purpose
+  exec "$JAVA_HOME/bin/java" $(options_of command) -Dtidewater.home="$home" -cp "$target/test-classes:$(cat "$target/classpath.txt")" \
+    dev.tidewater.verify.suite.Suite "$@"
+}
+
+develop() {
+  (umask go-w && mkdir -p "$run")
+  case $1 in
+    lint) lint ;;
+    test) run_tests "${@:2}" ;;
+    format) maven -q spotless:apply "${@:2}" ;;
+    record-formats)
+      maven -q -pl engine -am test -Dtest=GoldenRecordsTest -Dsurefire.failIfNoSpecifiedTests=false \
+        -Dtidewater.record-formats="$home/engine/src/test/resources/formats"
+      ;;
+    maven) maven "${@:2}" ;;
+  esac
+}
