@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Header;
@@ -22,8 +23,8 @@ public final class WholeRecords {
         List<Header> headers = OutputRecords.headersOf(records, index, OutputRecords.MOST_INPUT_HEADERS)
                 .orElseThrow(() -> new BadRecordException(
                         "its headers are malformed, or more than " + OutputRecords.MOST_INPUT_HEADERS));
-        return new InputRecord(
-                partition.topic(), partition.index(), records.offsets()[index], records.timestamps()[index], headers);
+        long offset = records.offsets()[index];
+        return new InputRecord(partition.topic(), PreloadOffsets.kafkaPartition(partition.index(), offset), PreloadOffsets.kafkaOffset(offset), records.timestamps()[index], headers);
     }
 
     /** A null value is left to the codec here, as in any output. */
