@@ -1,12 +1,12 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Header;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -24,7 +24,12 @@ public final class WholeRecords {
                 .orElseThrow(() -> new BadRecordException(
                         "its headers are malformed, or more than " + OutputRecords.MOST_INPUT_HEADERS));
         long offset = records.offsets()[index];
-        return new InputRecord(partition.topic(), PreloadOffsets.kafkaPartition(partition.index(), offset), PreloadOffsets.kafkaOffset(offset), records.timestamps()[index], headers);
+        return new InputRecord(
+                partition.topic(),
+                PreloadOffsets.kafkaPartition(partition.index(), offset),
+                PreloadOffsets.kafkaOffset(offset),
+                records.timestamps()[index],
+                headers);
     }
 
     /** A null value is left to the codec here, as in any output. */

@@ -76,7 +76,8 @@ public final class DeadLetterWriter {
                 topic,
                 whole == null
                         ? new DeadLetter(source, offset, key, value, reason)
-                                .withOwnHeaders(OutputRecords.headersOf(records, index, OutputRecords.MOST_INPUT_HEADERS))
+                                .withOwnHeaders(
+                                        OutputRecords.headersOf(records, index, OutputRecords.MOST_INPUT_HEADERS))
                                 .withTimestamp(millis)
                         : new DeadLetter(
                                 source,
