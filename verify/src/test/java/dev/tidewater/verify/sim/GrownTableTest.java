@@ -418,7 +418,7 @@ class GrownTableTest {
             List<String> rejects = new ArrayList<>();
             only(REJECTS)
                     .showRecords((_, record) -> rejects.add(record.headers().stream()
-                            .map(header -> header.name() + "=" + header.value())
+                            .map(header -> header.name() + "=" + header.text())
                             .collect(Collectors.joining(" "))));
             return rejects;
         }
