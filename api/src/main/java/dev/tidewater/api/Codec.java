@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -71,6 +72,18 @@ public interface Codec<T> {
      */
     default String describeValues() {
         return "";
+    }
+
+    /**
+     * A few values by name, for a hand-written codec of declared state or of an internal topic. The job keeps their bytes, and refuses
+     * any later worker that decodes those to something other than its own value of that name. Without examples, each upgrade needs
+     * an operator's word for this codec.
+     *
+     * <p>They prove only what they cover, so give each field a different value, and each enum constant an example. A name must stand for
+     * the same value in every process and version. A job's examples may take 4 kB in all.
+     */
+    default Map<String, T> examples() {
+        return Map.of();
     }
 
     /** The codecs that this one is wrapped around, so that an upgrade can check each of them. */

@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import java.util.Map;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -79,6 +80,12 @@ public class Shop implements JobProvider {
                 throw new BadRecordException("not a count");
             }
             return Long.valueOf(matcher.group(1));
+        }
+
+        /** The unsound versions give none, so that the other checks have to find them. */
+        @Override
+        public Map<String, Long> examples() {
+            return writtenMark.equals("!") ? Map.of() : Map.of("dozen", 12L);
         }
     }
 

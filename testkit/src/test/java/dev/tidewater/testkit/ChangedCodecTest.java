@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import static dev.tidewater.testkit.MeterCodecs.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
@@ -36,38 +37,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Upgrades that change a hand-written codec. Each version is compiled and loaded apart, as a job's jar is. */
 class ChangedCodecTest {
-    private static final String SOURCE = """
-            import dev.tidewater.api.*;
-            import java.util.function.*;
-
-            public class Meters {
-                enum Tariff { DAY, NIGHT }
-
-                record Meter(int used, int fed, Tariff tariff) {}
-
-                static Runnable logic() { return () -> System.gc(); }
-
-                static byte pack(int number) { return (byte) number; }
-
-                public static Codec<?> codec() { return codec(1, number -> number); }
-
-                static Codec<Meter> codec(int scale, IntUnaryOperator sign) {
-                    return new Codec<>() {
-                        public String format() { return "meter/1"; }
-
-                        public byte[] encode(Meter meter) {
-                            return new byte[] {pack(meter.used() * scale), pack(meter.fed()), pack(meter.tariff().ordinal())};
-                        }
-
-                        public Meter decode(byte[] bytes, int at, int length) {
-                            int first = sign.applyAsInt(bytes[at]) / scale;
-                            return new Meter(first, bytes[at + 1], Tariff.values()[bytes[at + 2]]);
-                        }
-                    };
-                }
-            }
-            """;
-
     @TempDir
     private Path directory;
 
@@ -91,25 +60,7 @@ class ChangedCodecTest {
     }
 
     @Test
-    void aCodecWhoseMeaningComesFromASettingIsRefusedWhenThatChanges() throws Exception {
-        String source = SOURCE.replace("(byte) number", "(byte) (number * Integer.getInteger(\"meters.scale\", 1))");
-        SchemaHistory running = ranAs(code(source));
-        System.setProperty("meters.scale", "2");
-        Optional<String> refusal;
-        try {
-            refusal = running.obstacleTo(code(source));
-        } finally {
-            System.clearProperty("meters.scale");
-        }
-
-        KnownBug.expectFailure(
-                "K37",
-                "Expecting Optional to contain a value",
-                () -> assertThat(refusal).isPresent());
-    }
-
-    @Test
-    void editsThatTheCodecCannotReachNeedNothing() throws Exception {
+    void editsThatTheCodecCannotReachDoNotCountAsAChange() throws Exception {
         String edited = SOURCE.replace(
                         "return () -> System.gc();", "new Object() {};\n Runnable more = () -> {};\n return more;")
                 .replace("first", "renamed")
@@ -215,7 +166,7 @@ class ChangedCodecTest {
         return new SchemaHistory(Optional.empty(), List.of(), Optional.empty()).with(code);
     }
 
-    private Code code(String source) throws IOException, ReflectiveOperationException {
+    private Code code(String source) {
         return Code.of(declaring(compile(source)), "build " + versions, List.of());
     }
 
@@ -225,15 +176,8 @@ class ChangedCodecTest {
                 .process((_, _, _) -> {});
     }
 
-    private Codec<?> compile(String source) throws IOException, ReflectiveOperationException {
-        Path classes = Files.createDirectory(directory.resolve("version-" + ++versions));
-        Path file = Files.writeString(classes.resolve("Meters.java"), source);
-        String api =
-                Codec.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-        assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(null, null, null, "-g", "-proc:none", "-cp", api, file.toString()))
-                .isZero();
-        ClassLoader loader = new URLClassLoader(new URL[] {classes.toUri().toURL()}, Codec.class.getClassLoader());
-        return (Codec<?>) loader.loadClass("Meters").getMethod("codec").invoke(null);
+    private Codec<?> compile(String source) {
+        versions++;
+        return MeterCodecs.compile(source, directory);
     }
 }

@@ -1,5 +1,9 @@
 package dev.tidewater.testkit;
 
+import java.util.stream.Stream;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.CodecHistory;
+import dev.tidewater.engine.storage.schema.Vouching;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
@@ -37,11 +41,9 @@ class UnnotedStateTest {
     void theLastOfManyStatesIsNotMisreadByOtherCode() {
         useManyStates();
 
-        moveTo(job(Codecs.KAFKA_LONG), "second");
+        assertThat(refusalOf(job(Codecs.KAFKA_LONG), "second")).contains("--same-fields in:undeclared");
         send("s" + MANY);
-        awaitProblem("--same-fields in:undeclared");
 
-        moveTo(counting, "first");
         nodes.await(() -> counts.size() == MANY + 1);
         assertThat(counts.getLast()).isEqualTo(2);
     }
@@ -123,11 +125,35 @@ class UnnotedStateTest {
         assertThat(rangeOf("second", left).use(count)).isEmpty();
         assertThat(rangeOf("second", right).use(count)).isEmpty();
 
-        Optional<String> refusal =
-                rangeOf("second", StateNote.union(left, right)).use(count);
+        List<Checkpoint> ranges = Stream.of(left, right).map(notes -> CHECKPOINT.withNotes(notes)).toList();
+        Vouching vouching = new Vouching(CodecHistory.NONE, List.of(), ranges, _ -> 0);
+        Code second = Code.of(counting, "second", List.of());
+        Code vouched = second.withSameFields(List.of("in:undeclared"));
 
-        KnownBug.expectFailure(
-                "X20", "too much such state", () -> assertThat(refusal).isEmpty());
+        assertThat(vouching.doubtAbout(Code.of(counting, "first", List.of()))).isEmpty();
+        assertThat(vouching.doubtAbout(second).orElse("")).contains("--same-fields in:undeclared");
+        assertThat(rangeOf("second", StateNote.union(left, right)).use(count).orElse("")).contains("too much such state");
+        assertThat(vouching.doubtAbout(vouched)).isEmpty();
+        assertThat(new UndeclaredStates(counting.stages().getFirst(), vouched, Trust.USUAL).ofRange(StateNote.union(left, right)).use(count)).isEmpty();
+    }
+
+    @Test
+    void anUpgradeOverUndeclaredStateNeedsAWordUnlessItDeclaresThatState() {
+        Job declaring = Job.reading("in", Codecs.STRING, Codecs.STRING).keeping(new ValueSpec<>("count", Codecs.LONG)).process((_, _, _) -> {});
+        start(counting, Code.of(counting, "first", List.of()));
+        nodes.run(client);
+        send("count");
+
+        assertThat(refusalOf(counting, "second")).contains("such as 'count'", "--same-fields in:undeclared");
+        moveTo(declaring, "second");
+    }
+
+    private String refusalOf(Job code, String build) {
+        nodes.pass(job.settings.failureTimeout());
+        List<String> refusals = new ArrayList<>();
+        job.worker("refused:1", code).introduce(Code.of(code, build, List.of()), refusals::add);
+        nodes.await(() -> !refusals.isEmpty());
+        return refusals.getFirst();
     }
 
     private List<StateNote> notesOfSome(String prefix) {

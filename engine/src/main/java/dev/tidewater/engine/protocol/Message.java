@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.CodecExample;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.wire.Case;
@@ -55,6 +56,7 @@ public sealed interface Message {
      * @param unreadable why its trials fail to read their samples, if they keep doing so
      * @param timeoutMillis its own failure timeout, which sets how often it beats
      * @param rejoins whether this process has had a term before
+     * @param decoded the examples of other workers that it has been tried on
      */
     @Case(3)
     record Join(
@@ -68,11 +70,23 @@ public sealed interface Message {
             @Field(8) Optional<String> unreadable,
             @Field(9) Optional<JobId> sender,
             @Field(value = 71, optional = true) long timeoutMillis,
-            @Field(value = 90, optional = true) boolean rejoins)
+            @Field(value = 90, optional = true) boolean rejoins,
+            @Field(240) List<CodecExample> decoded)
             implements Notice {
         public Join unableToRead(String why) {
             return new Join(
-                    job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender, timeoutMillis, rejoins);
+                    job,
+                    nonce,
+                    info,
+                    code,
+                    tried,
+                    obstacle,
+                    store,
+                    Optional.of(why),
+                    sender,
+                    timeoutMillis,
+                    rejoins,
+                    decoded);
         }
 
         public Join afterTrial(Optional<String> found) {
@@ -87,22 +101,65 @@ public sealed interface Message {
                     Optional.empty(),
                     sender,
                     timeoutMillis,
-                    rejoins);
+                    rejoins,
+                    decoded);
+        }
+
+        public Join afterDecoding(List<CodecExample> examples, Optional<String> found) {
+            return new Join(
+                    job,
+                    nonce,
+                    info,
+                    code,
+                    tried,
+                    obstacle.or(() -> found),
+                    store,
+                    unreadable,
+                    sender,
+                    timeoutMillis,
+                    rejoins,
+                    examples);
         }
 
         public Join with(StoreCheck latest) {
             return new Join(
-                    job, nonce, info, code, tried, obstacle, latest, unreadable, sender, timeoutMillis, rejoins);
+                    job,
+                    nonce,
+                    info,
+                    code,
+                    tried,
+                    obstacle,
+                    latest,
+                    unreadable,
+                    sender,
+                    timeoutMillis,
+                    rejoins,
+                    decoded);
         }
 
         public Join from(Optional<JobId> latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest, timeoutMillis, rejoins);
+            return new Join(
+                    job,
+                    nonce,
+                    info,
+                    code,
+                    tried,
+                    obstacle,
+                    store,
+                    unreadable,
+                    latest,
+                    timeoutMillis,
+                    rejoins,
+                    decoded);
         }
     }
 
-    /** Controller to a worker whose code is new to the job: try it on this state, and ask again. */
+    /** Controller to worker: try your code on this state, or on these examples, and ask again. */
     @Case(4)
-    record Trial(@Field(1) long nonce, @Field(2) List<Sample> samples) implements Notice {}
+    record Trial(
+            @Field(1) long nonce,
+            @Field(2) List<Sample> samples,
+            @Field(240) List<CodecExample> examples) implements Notice {}
 
     /** Some of the state of the stage with this number. */
     record Sample(@Field(1) int stage, @Field(2) Checkpoint checkpoint) {}

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.storage.schema.CodecExample;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
@@ -95,7 +96,10 @@ final class JoinRequester implements RpcEndpoint.Handler {
                 life.end();
                 outcome.onRefused(reason);
             }
-            case Message.Trial(long nonce, List<Message.Sample> samples)
+            case Message.Trial(long nonce, _, List<CodecExample> examples)
+            when nonce == join.nonce() && !examples.isEmpty() ->
+                join = join.afterDecoding(examples, trial.obstacleIn(examples));
+            case Message.Trial(long nonce, List<Message.Sample> samples, _)
             when nonce == join.nonce() && loop.nanos() >= nextTrialNanos ->
                 trial.run(samples, tried, this::putOffNextTrial, this::onTried);
             case Message.ExpectMarker(long nonce, StoreMarker marker)

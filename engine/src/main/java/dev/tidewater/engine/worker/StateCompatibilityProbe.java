@@ -12,6 +12,8 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.CellTrial;
+import dev.tidewater.engine.storage.schema.CodecExample;
+import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -61,6 +63,11 @@ final class StateCompatibilityProbe {
         this.job = job;
         this.files = new SstFiles(ports.disk(), ports.store(), settings.blockBytes(), settings.cacheBytes() / 16);
         this.replay = new JournalReplay(ports, topics, TopicId.UNKNOWN);
+    }
+
+    /** What its codecs misread of the examples that other workers wrote, if anything. */
+    Optional<String> obstacleIn(List<CodecExample> examples) {
+        return new ExampleValues(job).obstacleIn(examples);
     }
 
     /**

@@ -267,7 +267,8 @@ public final class Worker {
                 Optional.empty(),
                 exchange.job(),
                 settings.failureTimeout().toMillis(),
-                everAdmitted);
+                everAdmitted,
+                List.of());
         JoinRequester.Outcome outcome = new JoinRequester.Outcome() {
             @Override
             public void onAdmitted(Message.Assignment assignment, StoreGuard guard) {

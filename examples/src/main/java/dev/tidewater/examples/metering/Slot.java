@@ -1,5 +1,6 @@
 package dev.tidewater.examples.metering;
 
+import java.util.Map;
 import dev.tidewater.api.Codec;
 
 /** One quarter hour of one meter: its energy, and a seal over every addition to it. */
@@ -32,5 +33,10 @@ record Slot(long wh, long seal) {
             Unpacker in = new Unpacker(bytes, offset);
             return new Slot(in.varint(), in.fixed());
         }
-    }
+    
+@Override
+public Map<String, Slot> examples() {
+return Map.of("used", new Slot(1234, 0x0123_4567_89AB_CDEFL));
+}
+}
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.examples.nexmark;
 
+import java.util.Map;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -22,5 +23,10 @@ public final class DecimalCodec implements Codec<Long> {
         } catch (NumberFormatException e) {
             throw new BadRecordException("its key is not a number");
         }
+    }
+
+    @Override
+    public Map<String, Long> examples() {
+        return Map.of("id", 1_234_567_890_123L);
     }
 }

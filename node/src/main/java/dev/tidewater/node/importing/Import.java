@@ -1,5 +1,8 @@
 package dev.tidewater.node.importing;
 
+import java.util.Optional;
+import dev.tidewater.engine.storage.schema.ExampleValues;
+import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
@@ -228,7 +231,7 @@ public final class Import {
                 inputs,
                 schemas,
                 parts.values().stream().flatMap(List::stream).toList(),
-                Savepoint.Publisher.ofImport(source.outputSizes()));
+                Savepoint.Publisher.ofImport(source.outputSizes())).withCodecs(Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())));
     }
 
     /** An export may say what wrote the state that came as bytes. Otherwise an operator must vouch for the code that first uses it. */

@@ -109,7 +109,7 @@ public final class ImportedShards {
                 first.inputs(),
                 first.writers(),
                 parts,
-                first.publisher());
+                first.publisher()).withCodecs(first.codecs());
         Optional<String> lost = catalog.findLostRun(whole);
         if (lost.isPresent()) {
             throw new ProblemException("the store has lost " + lost.get() + ". Delete " + id

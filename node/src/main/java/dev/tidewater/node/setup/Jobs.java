@@ -1,5 +1,6 @@
 package dev.tidewater.node.setup;
 
+import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.node.problem.ProblemException;
@@ -127,7 +128,9 @@ public final class Jobs {
 
     private static Job build(JobProvider provider, Map<String, String> parameters) {
         try {
-            return provider.jobWith(parameters).requireWhole();
+            Job job = provider.jobWith(parameters).requireWhole();
+ var _ = new ExampleValues(job);
+ return job;
         } catch (IllegalArgumentException e) {
             throw new ProblemException(provider.name() + ": " + Objects.requireNonNullElse(e.getMessage(), e), e);
         } catch (RuntimeException e) {

@@ -1,8 +1,9 @@
 package dev.tidewater.engine.controller.log;
 
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Code;
-import dev.tidewater.engine.storage.schema.CodecPrint;
+import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.EarlierRelease;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -27,14 +28,30 @@ public record SchemaHistory(
         @Field(2) List<JobSchema> writers,
         @Field(3) Optional<String> latestBuild,
         @Field(109) List<Voucher> vouchers,
-        @Field(110) Optional<String> earlierBuild) {
+        @Field(110) Optional<String> earlierBuild,
+        @Field(240) Optional<CodecHistory> codecs) {
     static final SchemaHistory NONE = new SchemaHistory(Optional.empty(), List.of(), Optional.empty());
 
     /** @param name see {@link JobSchema#sameFields} */
     public record Voucher(@Field(1) String build, @Field(2) String name) {}
 
     public SchemaHistory(Optional<SavepointId> origin, List<JobSchema> writers, Optional<String> latestBuild) {
-        this(origin, writers, latestBuild, List.of(), Optional.empty());
+        this(origin, writers, latestBuild, List.of(), Optional.empty(), Optional.empty());
+    }
+
+    /** @param writers those of the savepoint, as the new job inherits them */
+    public static SchemaHistory of(Savepoint savepoint, List<JobSchema> writers) {
+        return new SchemaHistory(
+                Optional.of(savepoint.id()),
+                writers,
+                Optional.empty(),
+                List.of(),
+                Optional.empty(),
+                savepoint.codecs());
+    }
+
+    public CodecHistory ofCodecs() {
+        return codecs.orElse(CodecHistory.NONE);
     }
 
     public SchemaHistory with(Code code) {
@@ -51,7 +68,8 @@ public record SchemaHistory(
                                 code.schema().sameFields().stream().map(name -> new Voucher(code.build(), name)))
                         .distinct()
                         .toList(),
-                buildOfEarlierRelease());
+                buildOfEarlierRelease(),
+                Optional.of(ofCodecs().with(code)).filter(next -> !next.equals(CodecHistory.NONE)));
     }
 
     /** Why some code must not be given keys that others have had, if it must not. */
@@ -61,12 +79,18 @@ public record SchemaHistory(
                 ? obstacle
                 : obstacle.or(() -> EarlierRelease.obstacleToChanged(code.schema(), writers))
                         .or(() -> latestBuild.flatMap(_ -> EarlierRelease.obstacleToClocks(code.schema(), writers)))
-                        .or(() -> CodecPrint.obstacle(code.schema(), writers));
+                        .or(() -> ofCodecs().obstacleToChanged(code, writers));
     }
 
     /** No code is, just after a start from a savepoint, which does not say what build took it. */
     public boolean isLatest(Code code) {
         return latestBuild.equals(Optional.of(code.build()));
+    }
+
+    /** The code with all that operators have said of its build. */
+    public Code asVouchedFor(Code code) {
+        return code.withSameFields(Stream.concat(code.schema().sameFields().stream(), vouchedFor(code).stream())
+                .toList());
     }
 
     /** Empty if it is the usual. */

@@ -153,7 +153,7 @@ public final class Admissions {
                             && producer instanceof Result.Ok<Long>(Long producerId)
                             && partition.equals(context.journal(journal))
                             && levelObstacleTo(join).isEmpty()
-                            && vetting.obstacleTo(join.code()).isEmpty()) {
+                            && vetting.stillPasses(join)) {
                         if (found.end() > 0) {
                             context.ports().witness().saw(CoverageMark.JOURNAL_REUSED);
                         }

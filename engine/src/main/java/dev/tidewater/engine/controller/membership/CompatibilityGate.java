@@ -4,20 +4,24 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.Code;
-import dev.tidewater.engine.storage.schema.CodecPrint;
+import dev.tidewater.engine.storage.schema.CodecExample;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Vouching;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -61,9 +65,17 @@ final class CompatibilityGate {
 
     /** Whether the worker may be admitted now. If not, it is told why, or what to try first, or it just asks again. */
     boolean passes(Message.Join join) {
-        Optional<String> obstacle = obstacleTo(join.code()).or(join::obstacle);
+        Code code = join.code();
+        Optional<String> unvouched = obstacleTo(code);
+        Optional<String> obstacle = unvouched
+                .flatMap(_ -> Vouching.despiteAnyWord(code, this::obstacleTo))
+                .or(join::obstacle);
         if (obstacle.isPresent()) {
             refuse(join, obstacle.get());
+            return false;
+        }
+        boolean mayNeedAWord = unvouched.isPresent() || needsATrial(join);
+        if (!hasDecodedExamples(join) || (mayNeedAWord && !isVouchedFor(join))) {
             return false;
         }
         refusals.remove(join.info().id());
@@ -76,7 +88,11 @@ final class CompatibilityGate {
     }
 
     /** Must be asked again at the moment of admission, since other workers are admitted meanwhile. */
-    Optional<String> obstacleTo(Code code) {
+    boolean stillPasses(Message.Join join) {
+        return obstacleTo(join.code()).isEmpty() && join.decoded().containsAll(examplesFor(join.code()));
+    }
+
+    private Optional<String> obstacleTo(Code code) {
         return state.provenance()
                 .obstacleTo(code)
                 .or(() -> Compatibility.ofWiring(code.schema(), leaders)
@@ -135,9 +151,9 @@ final class CompatibilityGate {
         if (state.provenance().isLatest(newcomer) || member.code().build().equals(newcomer.build())) {
             return Optional.empty();
         }
-        return CodecPrint.obstacle(
-                        newcomer.schema(),
-                        state.provenance().with(member.code()).writers())
+        SchemaHistory history = state.provenance().with(member.code());
+        return history.ofCodecs()
+                .obstacleToChanged(newcomer, history.writers())
                 .map(why -> "it cannot work beside " + member.id() + ": " + why);
     }
 
@@ -150,22 +166,72 @@ final class CompatibilityGate {
                         () -> context.exchange().send(join.info().address(), new Message.Unfit(join.nonce(), reason)));
     }
 
-    /** Code that is at work already needs no trial, so a failover never waits for one. */
-    private boolean hasBeenTried(Message.Join join) {
-        String build = join.code().build();
-        if (join.tried()
-                || state.provenance().latestBuild().equals(Optional.of(build))
-                || state.members().stream()
-                        .anyMatch(member -> member.code().build().equals(build))) {
+    /** This is asked of every build, since a codec may read a setting. As a rule its bytes are the stored ones, and nothing is sent. */
+    private boolean hasDecodedExamples(Message.Join join) {
+        List<CodecExample> examples = examplesFor(join.code());
+        if (join.decoded().containsAll(examples)) {
             return true;
         }
-        Optional<List<Message.Sample>> samples = roots.get().map(this::samplesOf);
-        if (samples.isEmpty()) {
+        context.exchange().send(join.info().address(), new Message.Trial(join.nonce(), List.of(), examples));
+        return false;
+    }
+
+    /** A spare's examples count too, since it may be put to work at any time. */
+    private List<CodecExample> examplesFor(Code code) {
+        List<CodecExample> ofMembers = state.members().stream()
+                .map(member -> member.code().examples())
+                .distinct()
+                .flatMap(List::stream)
+                .toList();
+        return state.provenance().ofCodecs().withExamples(ofMembers).toBeDecodedBy(code);
+    }
+
+    /** A new build waits for the checkpoints, as its trial would, so that one refusal can name every word that it needs. */
+    private boolean isVouchedFor(Message.Join join) {
+        Function<Code, Optional<String>> check = this::obstacleTo;
+        if (needsATrial(join) && state.layout().has(Feature.CODEC_EXAMPLES)) {
+            Optional<List<Checkpoint>> checkpoints = awaitRoots();
+            if (checkpoints.isEmpty()) {
+                return false;
+            }
+            SchemaHistory history = state.provenance();
+            Vouching vouching = new Vouching(
+                    history.ofCodecs(),
+                    history.writers(),
+                    checkpoints.get(),
+                    part -> state.layout().stageOf(part.range().partition()));
+            check = code -> obstacleTo(code).or(() -> vouching.doubtAbout(history.asVouchedFor(code)));
+        }
+        Optional<String> refusal = Vouching.refusal(join.code(), check);
+        refusal.ifPresent(reason -> refuse(join, reason));
+        return refusal.isEmpty();
+    }
+
+    private Optional<List<Checkpoint>> awaitRoots() {
+        Optional<List<Checkpoint>> checkpoints = roots.get();
+        if (checkpoints.isEmpty()) {
             waitingUntilNanos = context.nanos() + context.failureTimeoutNanos();
         }
+        return checkpoints;
+    }
+
+    /** Code that is at work already needs no trial, so a failover never waits for one. */
+    private boolean needsATrial(Message.Join join) {
+        return !join.tried()
+                && !state.provenance().isLatest(join.code())
+                && state.members().stream()
+                        .noneMatch(member ->
+                                member.code().build().equals(join.code().build()));
+    }
+
+    private boolean hasBeenTried(Message.Join join) {
+        if (!needsATrial(join)) {
+            return true;
+        }
+        Optional<List<Message.Sample>> samples = awaitRoots().map(this::samplesOf);
         samples.filter(some -> !some.isEmpty())
-                .ifPresent(
-                        some -> context.exchange().send(join.info().address(), new Message.Trial(join.nonce(), some)));
+                .ifPresent(some -> context.exchange()
+                        .send(join.info().address(), new Message.Trial(join.nonce(), some, List.of())));
         return samples.filter(List::isEmpty).isPresent();
     }
 

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
  * the savepoint to be there.
  *
  * @param schema that of the code which is to run
+ * @param build that of the same code, or empty if it is not known
  * @param freshInput whether to read the input from its start, because it is not the log that the savepoint's offsets are of
  * @param sameInput whether an operator vouches that the input is the log that those offsets are of, if the savepoint cannot tell
  * @param skipLostInput whether to move each saved offset that its partition no longer has to the nearest one that it has
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 public record Origin(
         SavepointId savepoint,
         JobSchema schema,
+        String build,
         boolean freshInput,
         boolean sameInput,
         boolean skipLostInput,
@@ -26,18 +28,20 @@ public record Origin(
         boolean skipCheck,
         Consumer<String> onRefused) {
     public Origin(SavepointId savepoint, JobSchema schema, boolean freshInput, Consumer<String> onRefused) {
-        this(savepoint, schema, freshInput, false, false, false, false, onRefused);
+        this(savepoint, schema, "", freshInput, false, false, false, false, onRefused);
     }
 
     public Origin allowingRepeats() {
-        return new Origin(savepoint, schema, freshInput, sameInput, skipLostInput, true, skipCheck, onRefused);
+        return new Origin(savepoint, schema, build, freshInput, sameInput, skipLostInput, true, skipCheck, onRefused);
     }
 
     public Origin unchecked() {
-        return new Origin(savepoint, schema, freshInput, sameInput, skipLostInput, allowRepeats, true, onRefused);
+        return new Origin(
+                savepoint, schema, build, freshInput, sameInput, skipLostInput, allowRepeats, true, onRefused);
     }
 
     public Origin onTheSameInput() {
-        return new Origin(savepoint, schema, freshInput, true, skipLostInput, allowRepeats, skipCheck, onRefused);
+        return new Origin(
+                savepoint, schema, build, freshInput, true, skipLostInput, allowRepeats, skipCheck, onRefused);
     }
 }

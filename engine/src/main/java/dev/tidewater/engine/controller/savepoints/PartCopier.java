@@ -161,7 +161,8 @@ final class PartCopier {
                                 site.stage(), site.partition().index(), site.offset()))
                         .distinct()
                         .toList(),
-                state.requiredLevel());
+                state.requiredLevel(),
+                state.provenance().codecs());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

@@ -23,10 +23,10 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
-import dev.tidewater.engine.storage.schema.CodecPrint;
-import dev.tidewater.engine.storage.schema.Compatibility;
-import dev.tidewater.engine.storage.schema.EarlierRelease;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Vouching;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,10 +116,7 @@ public final class Restoration {
         LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
         context.decisions()
                 .decide(new ControlEvent.Restored(
-                        layout,
-                        starts,
-                        new SchemaHistory(
-                                Optional.of(savepoint.id()), writersOf(savepoint, origin), Optional.empty())));
+                        layout, starts, SchemaHistory.of(savepoint, writersOf(savepoint, origin))));
     }
 
     /** In another topic the same offsets are other records. */
@@ -235,9 +232,16 @@ public final class Restoration {
                     "it has the stages %s, but the savepoint has %s. A stage that is to read another topic must keep its name, with named(...)"
                             .formatted(stages, saved));
         }
-        List<JobSchema> writers = writersOf(savepoint, origin);
-        return Compatibility.ofState(origin.schema(), writers)
-                .or(() -> EarlierRelease.obstacleToChanged(origin.schema(), writers))
-                .or(() -> CodecPrint.obstacle(origin.schema(), writers));
+        SchemaHistory history = SchemaHistory.of(savepoint, writersOf(savepoint, origin));
+        Vouching vouching = new Vouching(
+                history.ofCodecs(),
+                history.writers(),
+                savepoint.parts(),
+                part -> savepoint.inputs().indexOf(savepoint.placeOf(part).input()));
+        Code code = Code.of(job, origin.build(), origin.schema());
+        Optional<String> misread =
+                new ExampleValues(job).obstacleIn(history.ofCodecs().toBeDecodedBy(code));
+        return Vouching.refusal(
+                code, it -> history.obstacleTo(it).or(() -> misread).or(() -> vouching.doubtAbout(it)));
     }
 }

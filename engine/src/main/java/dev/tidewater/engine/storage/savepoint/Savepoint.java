@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
  * @param publisher empty if it was taken by a build that did not keep this; an import has at most the sizes
  * @param timeless the records that hung as their time was read, and that some parts may have passed without it
  * @param featureLevel the highest whose features it may hold, and so the lowest that a job can start from it at
+ * @param codecs the builds that have been at work, and their codecs' examples
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -41,7 +43,8 @@ public record Savepoint(
         @Field(7) List<Checkpoint> parts,
         @Field(70) Optional<Publisher> publisher,
         @Field(140) List<Timeless> timeless,
-        @Field(value = 220, optional = true) int featureLevel) {
+        @Field(value = 220, optional = true) int featureLevel,
+        @Field(240) Optional<CodecHistory> codecs) {
     public static final WireFormat<Savepoint> FORMAT =
             WireFormat.leveled(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
@@ -64,7 +67,8 @@ public record Savepoint(
                 parts,
                 publisher,
                 List.of(),
-                FeatureLevels.OF_THIS_BUILD.max());
+                FeatureLevels.OF_THIS_BUILD.max(),
+                Optional.empty());
     }
 
     /** Of a job about whose results nothing is known. */
@@ -202,5 +206,10 @@ public record Savepoint(
 
     public long bytes() {
         return runs().stream().mapToLong(SstFile::size).sum();
+    }
+
+    public Savepoint withCodecs(Optional<CodecHistory> history) {
+        return new Savepoint(
+                id, job, label, takenMillis, inputs, writers, parts, publisher, timeless, featureLevel, history);
     }
 }

@@ -9,18 +9,31 @@ import java.util.List;
  *
  * @param build differs whenever the code might, as a hash of its jar does
  * @param outputs the topics that it writes
+ * @param examples those of its codecs
+ * @param withoutExamples where it has a hand-written codec that gives none
  */
 public record Code(
         @Field(1) String build,
         @Field(2) JobSchema schema,
-        @Field(3) List<String> outputs) {
+        @Field(3) List<String> outputs,
+        @Field(240) List<CodecExample> examples,
+        @Field(241) List<CodecPrint.Place> withoutExamples) {
+    public Code(String build, JobSchema schema, List<String> outputs) {
+        this(build, schema, outputs, List.of(), List.of());
+    }
+
     /** @param names see {@link JobSchema#sameFields} */
     public Code withSameFields(List<String> names) {
-        return new Code(build, schema.withSameFields(names), outputs);
+        return new Code(build, schema.withSameFields(names), outputs, examples, withoutExamples);
     }
 
     /** @param abandoned the names of state that earlier code declared, and that an operator has said may be left unread */
     public static Code of(Job job, String build, List<String> abandoned) {
-        return new Code(build, JobSchema.of(job, abandoned).withPrints(CodecPrint.allIn(job)), job.outputTopics());
+        return of(job, build, JobSchema.of(job, abandoned).withPrints(CodecPrint.allIn(job)));
+    }
+
+    public static Code of(Job job, String build, JobSchema schema) {
+        ExampleValues values = new ExampleValues(job);
+        return new Code(build, schema, job.outputTopics(), values.written(), values.lacking());
     }
 }

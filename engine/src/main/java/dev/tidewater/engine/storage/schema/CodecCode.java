@@ -59,11 +59,11 @@ final class CodecCode {
         return Optional.of(all.code.finish());
     }
 
-    private static Stream<Codec<?>> withParts(Codec<?> codec) {
+    static Stream<Codec<?>> withParts(Codec<?> codec) {
         return Stream.concat(Stream.of(codec), codec.parts().stream().flatMap(CodecCode::withParts));
     }
 
-    private static boolean isHandWritten(Codec<?> codec) {
+    static boolean isHandWritten(Codec<?> codec) {
         return Bytecode.isOfAJob(codec.getClass())
                 && (!codec.parts().isEmpty() || codec.describeFields().isEmpty());
     }

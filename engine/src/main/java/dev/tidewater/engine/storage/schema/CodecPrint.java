@@ -16,11 +16,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * The fingerprint of a hand-written codec. Stored bytes do not show what they mean, so such a codec may change only together
- * with its format, or if an operator vouches for it.
+ * with its format, or if its examples or an operator vouch for it.
  *
  * @param hash see {@link CodecCode}
  */
@@ -40,30 +40,46 @@ public record CodecPrint(@Field(1) Place place, @Field(2) String hash) {
     }
 
     static List<CodecPrint> allIn(Job job) {
-        List<CodecPrint> prints = new ArrayList<>();
-        for (Stage<?, ?> stage : job.stages()) {
-            if (stage.isInternal()) {
-                of(new Place(stage.name(), "", true), stage.keyCodec()).forEach(prints::add);
-                of(new Place(stage.name(), "", false), stage.valueCodec()).forEach(prints::add);
-            }
-            stage.states().forEach(spec -> prints.addAll(allIn(stage.name(), spec)));
-        }
-        return prints;
+        return of(codecsIn(job));
     }
 
     static List<CodecPrint> allIn(String stage, StateSpec spec) {
-        Place values = new Place(stage, spec.name(), false);
-        Stream<CodecPrint> prints = switch (spec) {
-            case ValueSpec<?> value -> of(values, value.codec());
-            case ListSpec<?> list -> of(values, list.codec());
-            case MapSpec<?, ?> map ->
-                Stream.concat(of(new Place(stage, spec.name(), true), map.keyCodec()), of(values, map.valueCodec()));
-        };
-        return prints.toList();
+        return of(codecsIn(stage, spec));
     }
 
-    /** Why changed code must not follow these writers, if it must not. Any of them that claims the same format may be its equal. */
-    public static Optional<String> obstacle(JobSchema reader, List<JobSchema> writers) {
+    /** Those of all that the job declares and stores. */
+    static Map<Place, Codec<?>> codecsIn(Job job) {
+        Map<Place, Codec<?>> codecs = new LinkedHashMap<>();
+        for (Stage<?, ?> stage : job.stages()) {
+            if (stage.isInternal()) {
+                codecs.put(new Place(stage.name(), "", true), stage.keyCodec());
+                codecs.put(new Place(stage.name(), "", false), stage.valueCodec());
+            }
+            stage.states().forEach(spec -> codecs.putAll(codecsIn(stage.name(), spec)));
+        }
+        return codecs;
+    }
+
+    private static Map<Place, Codec<?>> codecsIn(String stage, StateSpec spec) {
+        Map<Place, Codec<?>> codecs = new LinkedHashMap<>();
+        Place values = new Place(stage, spec.name(), false);
+        switch (spec) {
+            case ValueSpec<?> value -> codecs.put(values, value.codec());
+            case ListSpec<?> list -> codecs.put(values, list.codec());
+            case MapSpec<?, ?> map -> {
+                codecs.put(new Place(stage, spec.name(), true), map.keyCodec());
+                codecs.put(values, map.valueCodec());
+            }
+        }
+        return codecs;
+    }
+
+    /**
+     * Why changed code must not follow these writers, if it must not. Any of them that claims the same format may be its equal.
+     *
+     * @param isProven whether something else shows that the codec in a place is sound
+     */
+    static Optional<String> obstacle(JobSchema reader, List<JobSchema> writers, Predicate<Place> isProven) {
         List<Map<Place, Formats>> stored =
                 writers.stream().map(CodecPrint::placesIn).toList();
         for (Map.Entry<Place, Formats> use : placesIn(reader).entrySet()) {
@@ -77,7 +93,8 @@ public record CodecPrint(@Field(1) Place place, @Field(2) String hash) {
             }
             if (!hashes.isEmpty()
                     && !hashes.contains(hashAt(place, reader))
-                    && !reader.sameFields().contains(place.name())) {
+                    && !reader.sameFields().contains(place.name())
+                    && !isProven.test(place)) {
                 String what =
                         hashes.stream().allMatch(String::isEmpty) ? "was not recorded for earlier code" : "has changed";
                 return Optional.of(
@@ -119,7 +136,10 @@ public record CodecPrint(@Field(1) Place place, @Field(2) String hash) {
         return places;
     }
 
-    private static Stream<CodecPrint> of(Place place, Codec<?> codec) {
-        return CodecCode.hashOf(codec).map(hash -> new CodecPrint(place, hash)).stream();
+    private static List<CodecPrint> of(Map<Place, Codec<?>> codecs) {
+        return codecs.entrySet().stream()
+                .flatMap(use ->
+                        CodecCode.hashOf(use.getValue()).map(hash -> new CodecPrint(use.getKey(), hash)).stream())
+                .toList();
     }
 }

@@ -36,7 +36,7 @@ public final class UndeclaredStates {
     private static final String UNKNOWN = HASH + "unknown";
 
     /** After a stage's name, it stands for all its state that has no note. */
-    private static final String ALL = ":undeclared";
+    static final String ALL = ":undeclared";
 
     private record Used(JobSchema schema, String layout) {}
 
@@ -184,7 +184,7 @@ public final class UndeclaredStates {
         boolean isExcused = isVouchedForAll()
                 && writers.stream().allMatch(writer -> writer.prints().isEmpty());
         return Compatibility.ofState(reader, writers)
-                .or(() -> isExcused ? Optional.empty() : CodecPrint.obstacle(reader, writers));
+                .or(() -> isExcused ? Optional.empty() : CodecPrint.obstacle(reader, writers, _ -> false));
     }
 
     private Used describe(StateSpec spec) {

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.chaos.shop;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
@@ -31,5 +32,10 @@ record VersionedText(int version) implements Codec<String> {
     @Override
     public Set<String> olderFormats() {
         return IntStream.range(1, version).mapToObj(older -> "text/" + older).collect(toSet());
+    }
+
+    @Override
+    public Map<String, String> examples() {
+        return Map.of("word", "tea");
     }
 }

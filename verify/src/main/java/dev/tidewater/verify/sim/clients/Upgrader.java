@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim.clients;
 
+import dev.tidewater.api.Codec;
+import java.nio.ByteBuffer;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
@@ -40,6 +42,32 @@ public final class Upgrader {
     private static final String OLD = "old";
     private static final String NEW = "new";
 
+    private static final String DRIFTED = "drifted";
+
+    /** Its scale stands for a setting that it reads, and its salt makes each worker write other bytes. */
+    private record Gauge(long scale, long salt) implements Codec<Long> {
+        static final String STATE = "gauge";
+
+        @Override
+        public byte[] encode(Long value) {
+            return ByteBuffer.allocate(2 * Long.BYTES).putLong(value * scale).putLong(salt).array();
+        }
+
+        @Override
+        public Long decode(byte[] bytes, int offset, int length) {
+            return ByteBuffer.wrap(bytes, offset, length).getLong() / scale;
+        }
+
+        @Override
+        public Map<String, Long> examples() {
+            return Map.of("some", 5000L);
+        }
+
+        Job addedTo(Job job) {
+            return amend(job, states -> Stream.concat(states.filter(spec -> !spec.name().equals(STATE)), Stream.of(new ValueSpec<>(STATE, this))), _ -> {});
+        }
+    }
+
     private final World world;
     private final Dice dice;
     private final Cluster cluster;
@@ -49,6 +77,8 @@ public final class Upgrader {
     private final List<String> refusals = new ArrayList<>();
     private Supplier<Cluster.Build> next;
     private boolean newCodeAdmitted;
+    private long salts;
+    private boolean hasDrifted;
     private boolean stopped;
     private boolean jobIsGone;
 
@@ -56,7 +86,8 @@ public final class Upgrader {
         this.world = world;
         this.dice = world.dice().fork();
         this.cluster = cluster;
-        this.oldJob = amend(ledger, states -> states, state -> {
+        Job gauged = new Gauge(1, 0).addedTo(ledger);
+        this.oldJob = amend(gauged, states -> states, state -> {
             if (state.state(MARK).get() != null) {
                 // Thrown from the timeline, since the engine would only hold the range.
                 world.timeline().after(0, () -> {
@@ -65,7 +96,7 @@ public final class Upgrader {
             }
         });
         this.newJob = amend(
-                ledger,
+ gauged,
                 states -> Stream.concat(states, Stream.of(MARK)),
                 state -> state.state(MARK).set(1L));
         this.next = () -> build(OLD, oldJob);
@@ -79,17 +110,20 @@ public final class Upgrader {
     /** From some moment on, most workers that start have the new code, and old ones are drained one by one. */
     public void start(Client client, SimLoop loop, long withinNanos) {
         loop.schedule(dice.uniform(0, withinNanos), () -> {
-            next = () -> !stopped && dice.chance(0.2) ? build(OLD, oldJob) : build(NEW, newJob);
+            next = () -> !stopped && dice.chance(0.2) ? build(OLD, oldJob) : build(NEW, new Gauge(1, ++salts).addedTo(newJob));
             replaceOne(client, loop);
         });
     }
 
     public void onDecision(ControlEvent event) {
         if (event instanceof ControlEvent.Admitted admitted) {
-            if (!List.of(OLD, NEW).contains(admitted.code().build())) {
+            if (!List.of(OLD, NEW).contains(admitted.code().build()) || admitted.admission().info().id().equals(DRIFTED)) {
                 throw new Violation("P11", "code that cannot read the state was admitted: " + admitted);
             }
             newCodeAdmitted |= admitted.code().build().equals(NEW);
+            if (salts > 0 && admitted.code().build().equals(NEW)) {
+                world.coverage().reached(SaveSituation.SALTED_EXAMPLE_DECODED);
+            }
             members.put(admitted.admission().term(), admitted);
         } else if (event instanceof ControlEvent.TermEnded ended) {
             members.remove(ended.term());
@@ -131,6 +165,24 @@ public final class Upgrader {
         world.coverage().reached(SaveSituation.CODE_REFUSED_ON_TRIAL);
     }
 
+    /** Starts a worker of the running build whose codec has another setting. */
+    public void tryAnotherSetting(Patience patience) {
+        Supplier<Cluster.Build> usual = next;
+        Cluster.Build running = newCodeAdmitted ? build(NEW, newJob) : build(OLD, oldJob);
+        hasDrifted = true;
+        next = () -> build(running.name(), new Gauge(1000, 0).addedTo(running.job()));
+        cluster.addWorker(DRIFTED);
+        next = usual;
+        patience.await(
+                "the refusal of another setting",
+                () -> refusals.stream().anyMatch(this::isOfTheSetting) ? Optional.empty() : Optional.of("it has had none: " + refusals));
+        world.coverage().reached(SaveSituation.SETTING_REFUSED_BY_AN_EXAMPLE);
+    }
+
+    private boolean isOfTheSetting(String refusal) {
+        return hasDrifted && refusal.contains("it reads them as 5,");
+    }
+
     private void replaceOne(Client client, SimLoop loop) {
         oldWorker().filter(_ -> !jobIsGone).ifPresent(id -> {
             long fresh =
@@ -168,6 +220,9 @@ public final class Upgrader {
     }
 
     private void onRefusal(String build, String why) {
+ if (isOfTheSetting(why)) {
+ return;
+ }
         if (build.equals(NEW) || (build.equals(OLD) && !newCodeAdmitted)) {
             throw new Violation("P11", "code that can read the state was refused: " + why);
         }
