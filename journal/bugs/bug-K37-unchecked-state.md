@@ -1,6 +1,6 @@
 # K37. An upgrade can misread state that is not declared, or whose format changed under the same name
 
-**Open.** Rank 2, wrong answer. An upgrade is accepted although stored bytes get another meaning from something outside a hand-written codec's code and constants, such as a setting that it reads while it runs. Give each layout of your own codecs a new format name, and declare all state.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -10,7 +10,8 @@ A field of an undeclared record is renamed. The new worker is admitted, and ever
 The schema holds only what the job declares, and takes a format's name at its word. The trial only decoded a sample of the declared state.
 
 ## Fix
-Mostly fixed.
+A codec can give examples, whose bytes every later start must decode alike (`ExampleValues`). Without them each new build needs an operator's word, as it does over undeclared state (`Vouching`).
+[The decision](../decisions/codec-examples.md) says why the earlier checks, which follow, were kept beneath that.
 
 **Undeclared state.** A range notes the layout of each undeclared state when its code first asks for it (`UndeclaredStates`). The note is in the commit that has the first write, or an earlier one, and so in every later checkpoint, savepoint and export.
 Later code is compared with the notes when it first asks for the state, by the rules for declared state. If it does not suit, the call fails whatever the job does with the exception, the range blocks, and `status` names the state and the field.
@@ -33,15 +34,16 @@ Hashing a codec that calls Jackson took 0.7 s at a node's start. There are new f
 
 The first two parts cost one field in checkpoints and in sections, which is empty for a job that declares its state, and one lookup in a set each time that a function asks for a state. An unchanged job whose undescribed state still holds a field that it dropped long ago now needs `--skip-trial`.
 
-It does not cover:
+Those earlier checks do not cover:
 - A meaning that comes from outside the codec. In run A a codec scales its numbers by a setting that it reads while it runs, and the operator changes that setting. In run B the operator does not. The jars, the objects at the start and the stored bytes are the same,
-  so nothing that is compared at an upgrade can differ. The same holds for a mutable object that the codec holds, for annotations that a library reads, and for a function that takes the same number for another unit. The first two could be hashed in part, but caches and random seeds would then refuse sound code.
+  so nothing that is compared at an upgrade can differ. The same holds for a mutable object that the codec holds, for annotations that a library reads, and for a function that takes the same number for another unit. The first two could be hashed in part, but caches and random seeds would then refuse sound code. Examples find all but the last.
 - A state that an earlier release kept undeclared under the very name that an operator has gained, beside a declared one that is named as that operator's own, such as `a.left-others` beside `a.left`. Only the trial checks it. Other names with such an ending, as `a.x-others`, no longer pass.
 
 ## Test
 `RecordUpgradeTest.aFieldOfUndeclaredStateIsNotErasedByAnUpgrade`, `UndeclaredStateTest` and `FieldChangesTest.aHandWrittenCodecThatWouldEraseWhatIsStoredIsRefusedUnlessItNamesTheOldFormat`. The first was an expected failure before the fix.
 `ChangedCodecTest.aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused` replaces an expected failure of that name. It compiles both versions, for six kinds of change. `SavepointsIT` has real jars.
-`UnnotedStateTest` and `NoteRoomTest` have state with no note and many states. `ChangedCodecTest.aCodecWhoseMeaningComesFromASettingIsRefusedWhenThatChanges` is expected to fail.
+`UnnotedStateTest` and `NoteRoomTest` have state with no note and many states.
+`CodecExamplesTest.aCodecWhoseMeaningComesFromASettingIsRefusedWhenThatChanges` replaces an expected failure of that name, and `CodecExamplesIT` has real processes.
 
 ## Attacked
 The tests fail when the comparison and the trial's rule are taken out. A refused event or timer blocks, even under `OnFailure.DEAD_LETTER` and if the function calls the record bad (`UndeclaredStateTest.aRefusedEventOrTimerIsNeverADeadLetter`).

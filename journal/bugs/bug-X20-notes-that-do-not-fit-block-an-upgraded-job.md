@@ -1,6 +1,6 @@
 # X20. Notes that did not fit blocked an upgraded job after a crash or a merge
 
-**Open.** Rank 3, outage. After an upgrade, a job whose keys have undeclared states of different names, more than about 25 in all, can block at a merge or a crash until you vouch for it. Declare the state, or give `--same-fields STAGE:undeclared` at each upgrade.
+**Fixed.** Rank 3, outage.
 
 ## How it showed
 Found by a reviewer who attacked the fix of [K37](bug-K37-unchecked-state.md).
@@ -13,8 +13,10 @@ A worker with 400 ranges and 20 undeclared states is upgraded to code that keeps
 A restatement now has one copy of the notes that did not fit, and each range's indexes into it (`NoteRoom.restate`). Whoever closes the term puts them back. That covers any number of ranges, as long as their different notes come to 128 kB.
 It costs two fields in a restatement, which are empty below 768 kB. An earlier build skips them, and finds the summary as before.
 
-What is left needs ranges whose notes differ, as they do if a job makes up its states' names while it runs. A merge of two whose notes together pass 4 kB still drops some, and so does a crash with over 128 kB of different notes.
-Nothing has been tried for that. Once a note is gone the block is the only safe answer, so the direction is to keep the notes in the range's own state, where they need no limit.
+The other case needs ranges whose notes differ, as they do if a job makes up its states' names while it runs. A merge of two whose notes together pass 4 kB still drops some, and so does a crash with over 128 kB of different notes.
+Once a note is gone the block is the only safe answer, unless an operator has vouched for the code. So the controller asks for that word before it admits a new build: whenever a stage has undeclared state, and whenever all its ranges' notes together would not fit in one (`Vouching`).
+
+A build that needed no word can still be blocked, safely and with that advice, if it goes on to fill the notes with undeclared states of its own. That takes a build which declared all the earlier ones, or which took over from `f82a90be`.
 
 ## Test
-`ManyNotesTest.aCrashAfterAnUpgradeBlocksNothing` fails without the fix. `UnnotedStateTest.aMergeOfRangesWithDifferentStatesBlocksNoUpgradedJob` is expected to fail.
+`ManyNotesTest.aCrashAfterAnUpgradeBlocksNothing` fails without the fix. `UnnotedStateTest.aMergeOfRangesWithDifferentStatesBlocksNoUpgradedJob` has the merge, and `theLastOfManyStatesIsNotMisreadByOtherCode` the refusal by a running job.

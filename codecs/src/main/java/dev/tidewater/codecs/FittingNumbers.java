@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Refuses a number that is too large for its type, where Jackson would give infinity, or a byte of the other sign. A decimal with no
  * declared type is a {@code Double} if that has all its digits, and otherwise a {@code BigDecimal}.
  */
-final class FittingNumbers extends JsonParserDelegate {
+class FittingNumbers extends JsonParserDelegate {
     private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity", "INF", "-INF");
 
     /** So many fit a double. */

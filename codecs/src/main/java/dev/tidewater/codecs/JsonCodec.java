@@ -56,7 +56,7 @@ public final class JsonCodec<T> implements Codec<T> {
         ObjectMapper plain = JsonEmptyObjects.refusedIn(mapper);
         ObjectMapper publishing = isForKeys ? plain : JsonOrderedMaps.keptIn(plain, type);
         // Other programs expect ISO 8601, which has offsets and no regions.
-        ObjectMapper storing = isForKeys ? plain : JsonZones.keptIn(publishing);
+        ObjectMapper storing = isForKeys || !JsonTimes.HAS_JAR ? publishing : JsonZones.keptIn(publishing);
         this.outputWriter = (sortsSets ? JsonSets.sortedIn(publishing) : publishing).writerFor(type);
         this.writer = (sortsSets ? JsonSets.sortedIn(storing) : storing).writerFor(type);
         this.losses = new JsonLosses(mapper, isForKeys);
@@ -73,6 +73,7 @@ public final class JsonCodec<T> implements Codec<T> {
     }
 
     public static <T> JsonCodec<T> of(Class<T> type, ObjectMapper mapper) {
+        JsonTimes.requireJarFor(type, mapper);
         return new JsonCodec<>(type, mapper, JsonFields.hasUnorderedSet(type, mapper), false);
     }
 
@@ -227,20 +228,22 @@ public final class JsonCodec<T> implements Codec<T> {
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
-        return decode(reader, bytes, offset, length, false);
+        return decode(bytes, offset, length, false);
     }
 
     /** Refuses a quoted {@code "NaN"} or {@code "Infinity"} for a number, unless the mapper has {@code ALLOW_NON_NUMERIC_NUMBERS}. */
     @Override
     public T decodeInput(byte[] bytes, int offset, int length) {
-        return decode(inputReader, bytes, offset, length, JsonInputs.onlyFinite(mapper));
+        return decode(bytes, offset, length, true);
     }
 
-    private T decode(ObjectReader with, byte[] bytes, int offset, int length, boolean onlyFinite) {
+    private T decode(byte[] bytes, int offset, int length, boolean isInput) {
         T value;
-        try (FittingNumbers parser = new FittingNumbers(reader.createParser(bytes, offset, length))) {
-            value = with.readValue(parser);
-            if (onlyFinite && parser.sawNotFinite() && holdsNotFinite(value)) {
+        try (FittingNumbers parser = isInput
+                ? new JsonNames(reader.createParser(bytes, offset, length))
+                : new FittingNumbers(reader.createParser(bytes, offset, length))) {
+            value = (isInput ? inputReader : reader).readValue(parser);
+            if (isInput && parser.sawNotFinite() && JsonInputs.onlyFinite(mapper) && holdsNotFinite(value)) {
                 throw bad("a number is NaN or infinite");
             }
         } catch (InvalidDefinitionException e) {

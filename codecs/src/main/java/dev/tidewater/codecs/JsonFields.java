@@ -65,7 +65,7 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
                 type, mapper, each -> each.hasRawClass(OffsetDateTime.class) || each.hasRawClass(ZonedDateTime.class));
     }
 
-    private static boolean has(Class<?> type, ObjectMapper mapper, Predicate<JavaType> wanted) {
+    static boolean has(Class<?> type, ObjectMapper mapper, Predicate<JavaType> wanted) {
         AtomicBoolean found = new AtomicBoolean();
         String unused = Shape.describe(mapper.constructType(type), each -> {
             found.compareAndSet(false, wanted.test(each));

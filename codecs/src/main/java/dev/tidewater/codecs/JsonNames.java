@@ -2,18 +2,21 @@ package dev.tidewater.codecs;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Notes the names that pass, those that Jackson skips included. It begins inside an object. */
-final class JsonNames extends JsonParserDelegate {
+/** Notes the names that pass, those that Jackson skips included. It may begin inside an object. */
+final class JsonNames extends FittingNumbers {
     /** @param position counts all the names before it, at any depth */
-    record Name(String text, int depth, int position) {}
+    record Name(String text, int position) {}
 
-    private final List<Name> seen = new ArrayList<>();
+    private String[] texts = new String[16];
+    private int[] depths = new int[texts.length];
+    private int count;
     private int depth;
 
     JsonNames(JsonParser parser) throws IOException {
@@ -26,8 +29,7 @@ final class JsonNames extends JsonParserDelegate {
     /** The object that the parser has just entered. */
     OfObject ofThisObject() {
         return new OfObject(
-                seen.size() - (hasToken(JsonToken.FIELD_NAME) ? 1 : 0),
-                depth + (hasToken(JsonToken.END_OBJECT) ? 1 : 0));
+                count - (hasToken(JsonToken.FIELD_NAME) ? 1 : 0), depth + (hasToken(JsonToken.END_OBJECT) ? 1 : 0));
     }
 
     /** To be asked before the parser goes on to whatever follows the object. */
@@ -44,23 +46,34 @@ final class JsonNames extends JsonParserDelegate {
             return depth < ownDepth;
         }
 
+        /** The bits of its own names together. */
+        long bitsIn(Map<String, Long> bits, Long ofAnyOther) {
+            long all = 0;
+            for (int i = start; i < count; i++) {
+                if (depths[i] == ownDepth) {
+                    all |= bits.getOrDefault(texts[i], ofAnyOther);
+                }
+            }
+            return all;
+        }
+
         List<Name> names() {
             List<Name> own = new ArrayList<>();
-            for (int i = start; i < seen.size(); i++) {
-                if (seen.get(i).depth() == ownDepth) {
-                    own.add(seen.get(i));
+            for (int i = start; i < count; i++) {
+                if (depths[i] == ownDepth) {
+                    own.add(new Name(texts[i], i));
                 }
             }
             return own;
         }
 
         /** The names in the value of one of its own, at any depth. */
-        List<Name> inside(Name outer) {
+        List<String> inside(Name outer) {
             int end = outer.position() + 1;
-            while (end < seen.size() && seen.get(end).depth() > ownDepth) {
+            while (end < count && depths[end] > ownDepth) {
                 end++;
             }
-            return seen.subList(outer.position() + 1, end);
+            return Arrays.asList(texts).subList(outer.position() + 1, end);
         }
     }
 
@@ -78,12 +91,6 @@ final class JsonNames extends JsonParserDelegate {
     }
 
     @Override
-    public @Nullable JsonToken nextValue() throws IOException {
-        JsonToken token = nextToken();
-        return token == JsonToken.FIELD_NAME ? nextToken() : token;
-    }
-
-    @Override
     public JsonParser skipChildren() throws IOException {
         int open = hasToken(JsonToken.START_OBJECT) || hasToken(JsonToken.START_ARRAY) ? 1 : 0;
         while (open > 0) {
@@ -98,6 +105,11 @@ final class JsonNames extends JsonParserDelegate {
     }
 
     private void note() throws IOException {
-        seen.add(new Name(currentName(), depth, seen.size()));
+        if (count == texts.length) {
+            texts = Arrays.copyOf(texts, 2 * count);
+            depths = Arrays.copyOf(depths, 2 * count);
+        }
+        texts[count] = currentName();
+        depths[count++] = depth;
     }
 }

@@ -44,10 +44,37 @@ final class JsonObjects extends DelegatingDeserializer {
     /** @param spellings the letters of its name and its aliases */
     private record Property(SettableBeanProperty settable, List<String> spellings, boolean needsCheck) {}
 
+    /**
+     * @param bits one for each of the first properties, by its name
+     * @param ignoresOthers whether any other name is sure to be an unknown field, and no alias or hidden one
+     */
+    private record Properties(List<Property> all, Map<String, Long> bits, long required, boolean ignoresOthers) {
+        static final Long OTHER = Long.MIN_VALUE;
+
+        static Properties of(List<Property> all, boolean ignoresOthers) {
+            Map<String, Long> bits = new HashMap<>();
+            long required = 0;
+            for (Property property : all) {
+                long bit = 1L << Math.min(bits.size(), Long.SIZE - 1);
+                bits.put(property.settable().getName(), bit);
+                required |= property.needsCheck() ? bit : 0;
+            }
+            return new Properties(all, bits, required, ignoresOthers);
+        }
+
+        /** Passes nearly every sound object, with one look-up for each name. */
+        boolean plainlyMatch(JsonNames.OfObject object) {
+            long given = object.bitsIn(bits, OTHER);
+            return (given & OTHER) == 0
+                    ? (given & required) == required
+                    : ignoresOthers && Long.bitCount(given & ~OTHER) == all.size();
+        }
+    }
+
     private final transient Declared declared;
 
     /** Jackson completes a deserializer after it is made, so these are listed at the first record. */
-    private transient volatile @Nullable List<Property> properties;
+    private transient volatile @Nullable Properties properties;
 
     private JsonObjects(JsonDeserializer<?> plain, Declared declared) {
         super(plain);
@@ -99,8 +126,11 @@ final class JsonObjects extends DelegatingDeserializer {
             }
             throw e;
         }
+        if (properties(context).plainlyMatch(object)) {
+            return value;
+        }
         Set<String> given = checkNames(object, context);
-        for (Property property : properties(context)) {
+        for (Property property : properties(context).all()) {
             String name = property.settable().getName();
             if (property.needsCheck()
                     && !given.contains(name)
@@ -133,7 +163,7 @@ final class JsonObjects extends DelegatingDeserializer {
             }
         }
         Set<String> given = givenAs.keySet();
-        if (!unknown.isEmpty() && given.size() < properties(context).size()) {
+        if (!unknown.isEmpty() && given.size() < properties(context).all().size()) {
             Optional<String> misplaced =
                     MisplacedFields.find(object, unknown, absentBesides(given, context), !given.isEmpty());
             if (misplaced.isPresent()) {
@@ -145,7 +175,7 @@ final class JsonObjects extends DelegatingDeserializer {
 
     private Map<String, String> absentBesides(Set<String> given, DeserializationContext context) {
         Map<String, String> absent = new HashMap<>();
-        for (Property property : properties(context)) {
+        for (Property property : properties(context).all()) {
             String name = property.settable().getName();
             if (!given.contains(name)) {
                 property.spellings().forEach(letters -> absent.put(letters, name));
@@ -154,8 +184,8 @@ final class JsonObjects extends DelegatingDeserializer {
         return absent;
     }
 
-    private List<Property> properties(DeserializationContext context) {
-        List<Property> known = properties;
+    private Properties properties(DeserializationContext context) {
+        Properties known = properties;
         if (known != null) {
             return known;
         }
@@ -169,8 +199,14 @@ final class JsonObjects extends DelegatingDeserializer {
                     .toList();
             all.add(new Property(settable, spellings, JsonPrimitives.needsCheck(settable, config)));
         });
-        properties = all;
-        return all;
+        known = Properties.of(
+                all,
+                declared.hidden().isEmpty()
+                        && !bean().isCaseInsensitive()
+                        && all.stream()
+                                .allMatch(property -> property.spellings().size() == 1));
+        properties = known;
+        return known;
     }
 
     private BeanDeserializerBase bean() {

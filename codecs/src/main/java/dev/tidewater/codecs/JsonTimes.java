@@ -4,14 +4,20 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
+import com.fasterxml.jackson.databind.deser.impl.UnsupportedTypeDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.impl.UnsupportedTypeSerializer;
+import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
 import java.time.Instant;
@@ -29,7 +35,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonTimes extends SimpleModule {
     private static final long serialVersionUID = 1;
-    private static final Object JACKSONS = new JavaTimeModule().getTypeId();
+    private static final String JAR = "jackson-datatype-jsr310";
+    private static final String PACKAGE = "com.fasterxml.jackson.datatype.jsr310.";
+
+    /** A job that lists its jars by hand needs that one only if it has such times. */
+    static final boolean HAS_JAR =
+            JsonTimes.class.getResource("/" + PACKAGE.replace('.', '/') + "JavaTimeModule.class") != null;
+
     private static final Set<Class<?>> GUESSED =
             Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class, LocalDateTime.class, LocalDate.class);
 
@@ -39,11 +51,49 @@ final class JsonTimes extends SimpleModule {
 
     @Override
     public void setupModule(SetupContext context) {
-        new JavaTimeModule().setupModule(context);
+        if (HAS_JAR) {
+            new JavaTimeModule().setupModule(context);
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} if the type has a time that only the absent module could write or read. */
+    static void requireJarFor(Class<?> type, ObjectMapper mapper) {
+        if (!HAS_JAR
+                && (isUnsupported(mapper.constructType(type), mapper)
+                        || JsonFields.has(type, mapper, each -> hasUnsupportedField(each, mapper)))) {
+            throw new IllegalArgumentException(
+                    "%s has a type of java.time, which JSON reads with com.fasterxml.jackson.datatype:%s; add that jar to the job's"
+                            .formatted(type.getName(), JAR));
+        }
+    }
+
+    private static boolean hasUnsupportedField(JavaType type, ObjectMapper mapper) {
+        DeserializationConfig config = mapper.getDeserializationConfig();
+        return isBoundBy(BeanSerializerBase.class, BeanDeserializerBase.class, type, mapper)
+                && JsonMembers.keptFields(config.introspect(type), config).stream()
+                        .anyMatch(field -> isUnsupported(field.getType(), mapper));
+    }
+
+    private static boolean isUnsupported(JavaType type, ObjectMapper mapper) {
+        return type.getContentType() != null
+                ? isUnsupported(type.getContentType(), mapper)
+                : type.getRawClass().getName().startsWith("java.time.")
+                        && isBoundBy(UnsupportedTypeSerializer.class, UnsupportedTypeDeserializer.class, type, mapper);
+    }
+
+    private static boolean isBoundBy(Class<?> writer, Class<?> reader, JavaType type, ObjectMapper mapper) {
+        DeserializationContext context = ((DefaultDeserializationContext) mapper.getDeserializationContext())
+                .createDummyInstance(mapper.getDeserializationConfig());
+        try {
+            return writer.isInstance(mapper.getSerializerProviderInstance().findValueSerializer(type))
+                    && reader.isInstance(context.findNonContextualValueDeserializer(type));
+        } catch (JsonMappingException e) {
+            return false;
+        }
     }
 
     static boolean areTheAuthorsIn(ObjectMapper mapper) {
-        return mapper.getRegisteredModuleIds().contains(JACKSONS);
+        return HAS_JAR && mapper.getRegisteredModuleIds().contains(new JavaTimeModule().getTypeId());
     }
 
     static boolean wouldGuess(Class<?> type, JsonDeserializer<?> plain) {
@@ -62,7 +112,7 @@ final class JsonTimes extends SimpleModule {
     }
 
     private static boolean isOfTheModule(Object converter) {
-        return converter.getClass().getName().startsWith(JavaTimeModule.class.getPackageName());
+        return converter.getClass().getName().startsWith(PACKAGE);
     }
 
     /** Jackson takes milliseconds for seconds, and drops from a text whatever a local type has no room for. */

@@ -58,8 +58,8 @@ final class MisplacedFields {
                 return Optional.of(enveloped("the value", name, maker));
             }
             if ((!isAnyGiven && !isMark(name, object)) || maker.isPresent() || HOLDERS.contains(name.text())) {
-                for (Name inner : object.inside(name)) {
-                    String meant = absent.get(letters(inner.text()));
+                for (String inner : object.inside(name)) {
+                    String meant = absent.get(letters(inner));
                     if (meant != null) {
                         return Optional.of(enveloped("the field '" + meant + "'", name, maker));
                     }

@@ -1,6 +1,5 @@
 package dev.tidewater.node;
 
-import java.util.Map;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -16,6 +15,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -79,7 +79,9 @@ class CodecExamplesTest {
 
     @Test
     void withThemEvenARestartIsRefusedAndNoWordHelps() {
-        shape = (stage, codec) -> stage.expiring(new ValueSpec<>("meter", codec), Ttl.inProcessingTime(Duration.ofDays(1))).process((_, _, _) -> {});
+        shape = (stage, codec) -> stage.expiring(
+                        new ValueSpec<>("meter", codec), Ttl.inProcessingTime(Duration.ofDays(1)))
+                .process((_, _, _) -> {});
         start(EXAMPLES);
         System.setProperty(SCALE, "2");
 
@@ -144,7 +146,8 @@ class CodecExamplesTest {
 
     @Test
     void aKeyMustHaveTheSameBytes() {
-        shape = (stage, codec) -> stage.keeping(new MapSpec<>("meter", codec, Codecs.LONG)).process((_, _, _) -> {});
+        shape = (stage, codec) ->
+                stage.keeping(new MapSpec<>("meter", codec, Codecs.LONG)).process((_, _, _) -> {});
         start(EXAMPLES);
 
         assertThat(moveTo(LONGER, "second", "meter")).contains("stored keys would not be found");
@@ -158,15 +161,20 @@ class CodecExamplesTest {
 
     @Test
     void oneRefusalNamesEveryWord() {
-        shape = (stage, codec) -> stage.keeping(new ValueSpec<>("last year", codec), new ValueSpec<>("meter", codec), new ValueSpec<>("ours", Codecs.LONG))
-                .process((_, _, context) -> context.state(new ValueSpec<>("count", Codecs.LONG)).set(1L));
+        shape = (stage, codec) -> stage.keeping(
+                        new ValueSpec<>("last year", codec),
+                        new ValueSpec<>("meter", codec),
+                        new ValueSpec<>("ours", Codecs.LONG))
+                .process((_, _, context) ->
+                        context.state(new ValueSpec<>("count", Codecs.LONG)).set(1L));
         start(SCALED);
         job.log.add(new Partition("in", 0), new byte[] {'k'}, new byte[0]);
         nodes.pass(job.settings.failureTimeout());
 
         assertThat(moveTo(SCALED, "second", "meter"))
                 .endsWith("with --same-fields 'last year' --same-fields meter --same-fields in:undeclared");
-        assertThat(moveTo(SCALED, "second", "last year", "meter", "in:undeclared")).isEmpty();
+        assertThat(moveTo(SCALED, "second", "last year", "meter", "in:undeclared"))
+                .isEmpty();
     }
 
     private static String edited(String source) {
@@ -185,11 +193,14 @@ class CodecExamplesTest {
     private String moveTo(String source, String build, String... words) {
         Job code = jobOf(source);
         List<String> refusals = new ArrayList<>();
-        job.worker("w:" + ++workers, code).introduce(Code.of(code, build, List.of()).withSameFields(List.of(words)), refusals::add);
+        job.worker("w:" + ++workers, code)
+                .introduce(Code.of(code, build, List.of()).withSameFields(List.of(words)), refusals::add);
         nodes.await(client, status -> !refusals.isEmpty() || status.workers().size() == 2);
         if (refusals.isEmpty()) {
             client.command(new Command.Drain(active), _ -> {});
-            nodes.await(client, status -> status.workers().size() == 1 && status.plan().finished());
+            nodes.await(
+                    client,
+                    status -> status.workers().size() == 1 && status.plan().finished());
             active = "w" + workers;
         }
         return String.join("", refusals);

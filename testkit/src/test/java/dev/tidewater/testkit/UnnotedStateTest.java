@@ -1,28 +1,28 @@
 package dev.tidewater.testkit;
 
-import java.util.stream.Stream;
-import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.storage.schema.CodecHistory;
-import dev.tidewater.engine.storage.schema.Vouching;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
+import dev.tidewater.engine.storage.schema.Vouching;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -125,21 +125,29 @@ class UnnotedStateTest {
         assertThat(rangeOf("second", left).use(count)).isEmpty();
         assertThat(rangeOf("second", right).use(count)).isEmpty();
 
-        List<Checkpoint> ranges = Stream.of(left, right).map(notes -> CHECKPOINT.withNotes(notes)).toList();
+        List<Checkpoint> ranges = Stream.of(left, right)
+                .map(notes -> Checkpoint.empty(new Epoch(1), Range.whole(0), 0).withNotes(notes))
+                .toList();
         Vouching vouching = new Vouching(CodecHistory.NONE, List.of(), ranges, _ -> 0);
         Code second = Code.of(counting, "second", List.of());
         Code vouched = second.withSameFields(List.of("in:undeclared"));
 
         assertThat(vouching.doubtAbout(Code.of(counting, "first", List.of()))).isEmpty();
         assertThat(vouching.doubtAbout(second).orElse("")).contains("--same-fields in:undeclared");
-        assertThat(rangeOf("second", StateNote.union(left, right)).use(count).orElse("")).contains("too much such state");
+        assertThat(rangeOf("second", StateNote.union(left, right)).use(count).orElse(""))
+                .contains("too much such state");
         assertThat(vouching.doubtAbout(vouched)).isEmpty();
-        assertThat(new UndeclaredStates(counting.stages().getFirst(), vouched, Trust.USUAL).ofRange(StateNote.union(left, right)).use(count)).isEmpty();
+        assertThat(new UndeclaredStates(counting.stages().getFirst(), vouched, Trust.USUAL)
+                        .ofRange(StateNote.union(left, right))
+                        .use(count))
+                .isEmpty();
     }
 
     @Test
     void anUpgradeOverUndeclaredStateNeedsAWordUnlessItDeclaresThatState() {
-        Job declaring = Job.reading("in", Codecs.STRING, Codecs.STRING).keeping(new ValueSpec<>("count", Codecs.LONG)).process((_, _, _) -> {});
+        Job declaring = Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .keeping(new ValueSpec<>("count", Codecs.LONG))
+                .process((_, _, _) -> {});
         start(counting, Code.of(counting, "first", List.of()));
         nodes.run(client);
         send("count");

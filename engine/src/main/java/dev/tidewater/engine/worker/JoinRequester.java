@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.storage.schema.CodecExample;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
@@ -11,6 +10,7 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.storage.schema.CodecExample;
 import java.util.List;
 import java.util.Optional;
 
@@ -96,10 +96,10 @@ final class JoinRequester implements RpcEndpoint.Handler {
                 life.end();
                 outcome.onRefused(reason);
             }
-            case Message.Trial(long nonce, _, List<CodecExample> examples)
+            case Message.Trial(long nonce, var _, List<CodecExample> examples)
             when nonce == join.nonce() && !examples.isEmpty() ->
                 join = join.afterDecoding(examples, trial.obstacleIn(examples));
-            case Message.Trial(long nonce, List<Message.Sample> samples, _)
+            case Message.Trial(long nonce, List<Message.Sample> samples, var _)
             when nonce == join.nonce() && loop.nanos() >= nextTrialNanos ->
                 trial.run(samples, tried, this::putOffNextTrial, this::onTried);
             case Message.ExpectMarker(long nonce, StoreMarker marker)

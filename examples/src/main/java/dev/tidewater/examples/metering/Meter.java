@@ -1,7 +1,7 @@
 package dev.tidewater.examples.metering;
 
-import java.util.Map;
 import dev.tidewater.api.Codec;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A meter's counters and sums. Its history is in a map beside it. */
@@ -84,21 +84,21 @@ final class Meter {
             }
             return meter;
         }
-    
-@Override
-public Map<String, Meter> examples() {
-Meter meter = new Meter();
-meter.events = 1000;
-meter.late = 2;
-meter.voltage = 3;
-meter.spike = 4;
-meter.digest = 0x0123_4567_89AB_CDEFL;
-meter.lastTs = 1_800_000_000_000L;
-meter.totalWh = 70_000;
-meter.dayWh = 800;
-meter.monthWh = 9000;
-meter.newest = 2_000_000;
-return Map.of("used", meter);
-}
-}
+
+        @Override
+        public Map<String, Meter> examples() {
+            Meter meter = new Meter();
+            meter.events = 1000;
+            meter.late = 2;
+            meter.voltage = 3;
+            meter.spike = 4;
+            meter.digest = 0x0123_4567_89AB_CDEFL;
+            meter.lastTs = 1_800_000_000_000L;
+            meter.totalWh = 70_000;
+            meter.dayWh = 800;
+            meter.monthWh = 9000;
+            meter.newest = 2_000_000;
+            return Map.of("used", meter);
+        }
+    }
 }

@@ -1,7 +1,7 @@
 package dev.tidewater.examples.metering;
 
-import java.util.Map;
 import dev.tidewater.api.Codec;
+import java.util.Map;
 
 /** One quarter hour of one meter: its energy, and a seal over every addition to it. */
 record Slot(long wh, long seal) {
@@ -33,10 +33,10 @@ record Slot(long wh, long seal) {
             Unpacker in = new Unpacker(bytes, offset);
             return new Slot(in.varint(), in.fixed());
         }
-    
-@Override
-public Map<String, Slot> examples() {
-return Map.of("used", new Slot(1234, 0x0123_4567_89AB_CDEFL));
-}
-}
+
+        @Override
+        public Map<String, Slot> examples() {
+            return Map.of("used", new Slot(1234, 0x0123_4567_89AB_CDEFL));
+        }
+    }
 }

@@ -1,9 +1,9 @@
 package dev.tidewater.examples.nexmark;
 
-import java.util.Map;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import java.util.Map;
 
 /** A number as its digits, which any tool can write and show. */
 public final class DecimalCodec implements Codec<Long> {

@@ -230,7 +230,8 @@ public final class Node {
                 .savepoint()
                 .map(id -> new Origin(
                         new SavepointId(id),
-                        config.loaded().code().schema(), config.loaded().build(),
+                        config.loaded().code().schema(),
+                        config.loaded().build(),
                         inheritance.freshInput(),
                         inheritance.sameInput().orElse(false),
                         inheritance.skipLostInput(),

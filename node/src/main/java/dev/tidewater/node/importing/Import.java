@@ -1,8 +1,5 @@
 package dev.tidewater.node.importing;
 
-import java.util.Optional;
-import dev.tidewater.engine.storage.schema.ExampleValues;
-import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
@@ -19,6 +16,8 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.savepoint.SstSorter;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.CodecHistory;
+import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -224,14 +224,15 @@ public final class Import {
             }
         }
         return new Savepoint(
-                plan.id(),
-                plan.jobName(),
-                plan.label(),
-                System.currentTimeMillis(),
-                inputs,
-                schemas,
-                parts.values().stream().flatMap(List::stream).toList(),
-                Savepoint.Publisher.ofImport(source.outputSizes())).withCodecs(Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())));
+                        plan.id(),
+                        plan.jobName(),
+                        plan.label(),
+                        System.currentTimeMillis(),
+                        inputs,
+                        schemas,
+                        parts.values().stream().flatMap(List::stream).toList(),
+                        Savepoint.Publisher.ofImport(source.outputSizes()))
+                .withCodecs(Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())));
     }
 
     /** An export may say what wrote the state that came as bytes. Otherwise an operator must vouch for the code that first uses it. */

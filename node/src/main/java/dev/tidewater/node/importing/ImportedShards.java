@@ -102,14 +102,15 @@ public final class ImportedShards {
                 .sorted(Comparator.comparing(Checkpoint::range))
                 .toList();
         Savepoint whole = new Savepoint(
-                id,
-                first.job(),
-                first.label(),
-                System.currentTimeMillis(),
-                first.inputs(),
-                first.writers(),
-                parts,
-                first.publisher()).withCodecs(first.codecs());
+                        id,
+                        first.job(),
+                        first.label(),
+                        System.currentTimeMillis(),
+                        first.inputs(),
+                        first.writers(),
+                        parts,
+                        first.publisher())
+                .withCodecs(first.codecs());
         Optional<String> lost = catalog.findLostRun(whole);
         if (lost.isPresent()) {
             throw new ProblemException("the store has lost " + lost.get() + ". Delete " + id

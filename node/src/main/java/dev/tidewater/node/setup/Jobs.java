@@ -1,8 +1,8 @@
 package dev.tidewater.node.setup;
 
-import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.JobProvider;
+import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.net.URL;
@@ -129,8 +129,8 @@ public final class Jobs {
     private static Job build(JobProvider provider, Map<String, String> parameters) {
         try {
             Job job = provider.jobWith(parameters).requireWhole();
- var _ = new ExampleValues(job);
- return job;
+            var _ = new ExampleValues(job);
+            return job;
         } catch (IllegalArgumentException e) {
             throw new ProblemException(provider.name() + ": " + Objects.requireNonNullElse(e.getMessage(), e), e);
         } catch (RuntimeException e) {

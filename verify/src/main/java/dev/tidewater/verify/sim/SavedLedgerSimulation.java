@@ -83,7 +83,7 @@ final class SavedLedgerSimulation extends Simulation {
             timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
         } else {
             upgrader.tryBrokenCode(patience);
-upgrader.tryAnotherSetting(patience);
+            upgrader.tryAnotherSetting(patience);
         }
         upgrader.useOnlyNewCode();
         return complete;

@@ -267,7 +267,7 @@ class StopAtSavepointTest extends StagedTallies {
 
         assertThat(startFrom(new Origin(id, schema, true, refusals::add)).orElseThrow())
                 .contains("tallied-0: offsets 0 to 0 were deleted unread", "--skip-lost-input");
-        assertThat(startFrom(new Origin(id, schema, true, false, true, false, false, refusals::add)))
+        assertThat(startFrom(new Origin(id, schema, "", true, false, true, false, false, refusals::add)))
                 .isEmpty();
     }
 
@@ -297,7 +297,7 @@ class StopAtSavepointTest extends StagedTallies {
         catalog.beginCopy(id, cluster.kafka().idOf(Tallies.INPUT));
         assertThat(startFrom(fresh).orElse("it started")).contains("has failed, or still runs");
         refusals.clear();
-        Origin lenient = new Origin(id, fresh.schema(), true, false, true, false, false, refusals::add);
+        Origin lenient = new Origin(id, fresh.schema(), "", true, false, true, false, false, refusals::add);
         assertThat(startFrom(lenient).orElse("it started"))
                 .as("with --skip-lost-input")
                 .contains("has failed, or still runs");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
+import java.util.Map;
 
 /**
  * An order or a view. Amounts are random, so a sum of them tells which records it is of.
@@ -27,6 +28,11 @@ record Sale(long millis, String item, long amount, String origin) {
             } catch (NumberFormatException | IndexOutOfBoundsException _) {
                 throw new BadRecordException("'" + text + "' is not a time, an item and an amount");
             }
+        }
+
+        @Override
+        public Map<String, Sale> examples() {
+            return Map.of("order", new Sale(1000, "tea", 25, "c1 7"));
         }
     };
 }

@@ -1,11 +1,11 @@
 package dev.tidewater.verify.chaos.shop;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 

@@ -1,7 +1,6 @@
 package dev.tidewater.verify.sim.clients;
 
 import dev.tidewater.api.Codec;
-import java.nio.ByteBuffer;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
@@ -22,6 +21,7 @@ import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.World;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,10 @@ public final class Upgrader {
 
         @Override
         public byte[] encode(Long value) {
-            return ByteBuffer.allocate(2 * Long.BYTES).putLong(value * scale).putLong(salt).array();
+            return ByteBuffer.allocate(2 * Long.BYTES)
+                    .putLong(value * scale)
+                    .putLong(salt)
+                    .array();
         }
 
         @Override
@@ -64,7 +67,11 @@ public final class Upgrader {
         }
 
         Job addedTo(Job job) {
-            return amend(job, states -> Stream.concat(states.filter(spec -> !spec.name().equals(STATE)), Stream.of(new ValueSpec<>(STATE, this))), _ -> {});
+            return amend(
+                    job,
+                    states -> Stream.concat(
+                            states.filter(spec -> !spec.name().equals(STATE)), Stream.of(new ValueSpec<>(STATE, this))),
+                    _ -> {});
         }
     }
 
@@ -96,7 +103,7 @@ public final class Upgrader {
             }
         });
         this.newJob = amend(
- gauged,
+                gauged,
                 states -> Stream.concat(states, Stream.of(MARK)),
                 state -> state.state(MARK).set(1L));
         this.next = () -> build(OLD, oldJob);
@@ -110,14 +117,17 @@ public final class Upgrader {
     /** From some moment on, most workers that start have the new code, and old ones are drained one by one. */
     public void start(Client client, SimLoop loop, long withinNanos) {
         loop.schedule(dice.uniform(0, withinNanos), () -> {
-            next = () -> !stopped && dice.chance(0.2) ? build(OLD, oldJob) : build(NEW, new Gauge(1, ++salts).addedTo(newJob));
+            next = () -> !stopped && dice.chance(0.2)
+                    ? build(OLD, oldJob)
+                    : build(NEW, new Gauge(1, ++salts).addedTo(newJob));
             replaceOne(client, loop);
         });
     }
 
     public void onDecision(ControlEvent event) {
         if (event instanceof ControlEvent.Admitted admitted) {
-            if (!List.of(OLD, NEW).contains(admitted.code().build()) || admitted.admission().info().id().equals(DRIFTED)) {
+            if (!List.of(OLD, NEW).contains(admitted.code().build())
+                    || admitted.admission().info().id().equals(DRIFTED)) {
                 throw new Violation("P11", "code that cannot read the state was admitted: " + admitted);
             }
             newCodeAdmitted |= admitted.code().build().equals(NEW);
@@ -175,7 +185,9 @@ public final class Upgrader {
         next = usual;
         patience.await(
                 "the refusal of another setting",
-                () -> refusals.stream().anyMatch(this::isOfTheSetting) ? Optional.empty() : Optional.of("it has had none: " + refusals));
+                () -> refusals.stream().anyMatch(this::isOfTheSetting)
+                        ? Optional.empty()
+                        : Optional.of("it has had none: " + refusals));
         world.coverage().reached(SaveSituation.SETTING_REFUSED_BY_AN_EXAMPLE);
     }
 
@@ -220,9 +232,9 @@ public final class Upgrader {
     }
 
     private void onRefusal(String build, String why) {
- if (isOfTheSetting(why)) {
- return;
- }
+        if (isOfTheSetting(why)) {
+            return;
+        }
         if (build.equals(NEW) || (build.equals(OLD) && !newCodeAdmitted)) {
             throw new Violation("P11", "code that can read the state was refused: " + why);
         }
