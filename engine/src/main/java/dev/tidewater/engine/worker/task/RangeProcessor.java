@@ -117,7 +117,8 @@ public final class RangeProcessor {
         }
         if (!input.isEmpty()) {
             InputBatch batch = input.headBatch();
-            long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
+            long sentMillis = batch.records().timestamps()[input.headIndex()];
+            long ageMillis = sentMillis < 0 ? 0 : loop.wallMillis() - sentMillis;
             workshop.pulse().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
             workshop.pulse().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
         }
@@ -161,6 +162,12 @@ public final class RangeProcessor {
         stopWatermark = watermark();
         stopped = true;
         window.close();
+    }
+
+    /** Drops the calls that are under way, and has all that is queued read again. */
+    void rewind(Optional<WatermarkRule> rule) {
+        window.close();
+        input.start(sealed.advancedTo(position(), watermark()).withReadEnds(input.readEnds().stream()), rule);
     }
 
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
@@ -302,7 +309,9 @@ public final class RangeProcessor {
         long wallMillis = timers == null ? 0 : nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
             long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
-            boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);
+            boolean timersFirst = timers != null
+                    && timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
+                    && timers.mayBeDue(window.watermark(), nowMillis);
             if (!timersFirst && input.isEmpty()) {
                 break;
             }
@@ -353,7 +362,10 @@ public final class RangeProcessor {
             return keys.hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
         }
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
-            case Outcome.Done _ -> accept(key);
+            case Outcome.Done _ -> {
+                input.onHeadAccepted();
+                yield accept(key);
+            }
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
             case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
@@ -370,11 +382,12 @@ public final class RangeProcessor {
         return done;
     }
 
-    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one. */
+    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one if no topic takes them. */
     private boolean isLateAndGivenUp(Records records, int index) {
         JobTopology layout = workshop.inputs().layout();
         int partition = sealed.range().partition();
-        return layout.inputs()
+        return workshop.stages().of(partition).stage().deadLetterTopic() == null
+                && layout.inputs()
                         .get(layout.stageOf(partition))
                         .state()
                         .dropsLateAt(layout.locate(partition).index(), records.offsets()[index])
