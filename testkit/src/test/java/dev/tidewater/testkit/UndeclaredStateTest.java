@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Upgrades of a job that does not declare its state, and that swallows every exception. */
+/** Upgrades of a job that does not declare its state, and that swallows every exception. The operator vouches for each from habit. */
 class UndeclaredStateTest {
     record Total(long total) {}
 
@@ -132,7 +132,8 @@ class UndeclaredStateTest {
 
     private void upgradeTo(Job code, String... abandoned) {
         String old = "w" + workers++;
-        job.worker("w:" + workers, code).introduce(Code.of(code, "build " + workers, List.of(abandoned)), why -> {
+        Code vouched = Code.of(code, "build " + workers, List.of(abandoned)).withSameFields(List.of("in:undeclared"));
+        job.worker("w:" + workers, code).introduce(vouched, why -> {
             throw new AssertionError(why);
         });
         nodes.await(client, status -> status.workers().size() == 2);

@@ -194,6 +194,10 @@ public final class RangeProcessor {
         skippedTimers.clear();
         Checkpoint before = sealed;
         List<StateNote> notes = undeclared.drain();
+        if (!notes.isEmpty()) {
+            // The controller learns of undeclared state from restatements, and must know of it before an upgrade.
+            workshop.committer().afterNextCommit(workshop.committer()::restateSoon);
+        }
         byte[] groups = changes.drain();
         JournalRecord.Section section =
                 new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes);
