@@ -1,6 +1,6 @@
 # V3. After a move or a pause, a key's old request can end after its later ones
 
-**Open.** Rank 2, wrong answer. A request that a fenced worker had already begun can still reach its service after the new owner's later ones, if it is held up for longer than the service's timeout, or for a minute if that timeout is over an hour, so a request that writes can leave an old value. Put a version from the key's state in each such request, and have the other system refuse an older one.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 Found by an outside tester of `6bfbb9f`, who tested services, the warm-up, codecs and reads by name.
@@ -10,7 +10,7 @@ A key's first request took 25 s, and the job grew meanwhile. The new owner made 
 A release discarded a waiting call, but neither ended its request nor waited for it. A worker that woke did not ask whether it had been fenced before it sent what was queued.
 
 ## Fix
-Fixed for moves, and for fences as far as timeouts hold.
+Fixed for moves, and for fences as far as timeouts hold. Beyond that, handlers get a [fencing token](../decisions/fencing-tokens.md), by which the other system can refuse the old request.
 
 - A term has one request open for each key, whichever of its ranges holds the key.
 - A release to another worker waits until the range's open requests have ended, however long that takes. After a minute `status` names the wait, and the way out, which is to restart that worker.
@@ -29,7 +29,7 @@ A service with no timeout is the same case from the first instant, since there t
 
 ## Test
 In `OpenRequestsTest`: `aKeyHasOneRequestOpenThroughASplitOnItsWorker`, `aKeyHasOneRequestOpenThroughAMove`, `aNewOwnerWaitsOutTheTimeoutOfARequestThatAFencedWorkerMayHaveOpen` and
-`aWorkerThatCannotShowThatItIsNotFencedBeginsNoRequest`. `aRequestOfAFencedWorkerThatOutlastsItsTimeoutIsNotOvertaken` is expected to fail.
+`aWorkerThatCannotShowThatItIsNotFencedBeginsNoRequest`. `aRequestOfAFencedWorkerThatOutlastsItsTimeoutHasALowerTokenThanThoseThatOvertakeIt` replaces an expected failure, which asked for what the two runs above rule out.
 In the first reproduction the rescale now takes 23.5 s, and the new owner begins 0.3 s after the old request has ended.
 
 ## Attacked

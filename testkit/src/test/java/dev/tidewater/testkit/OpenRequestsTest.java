@@ -3,12 +3,12 @@ package dev.tidewater.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.ServiceReply;
@@ -48,6 +48,11 @@ class OpenRequestsTest {
             .withMaxInFlight(10);
     private final Service<String, String> patient =
             Service.of("patient", echo.handler()).withTimeout(Duration.ofMinutes(5));
+    private final List<FencingToken> tokens = new ArrayList<>();
+    private final Service<String, String> fenced = Service.fenced("fenced", (word, token) -> {
+        tokens.add(token);
+        return echo.handler().handle(word);
+    });
     private final List<WeakReference<byte[]>> documents = new ArrayList<>();
     private final Service<String, byte[]> fetch = Service.of("fetch", _ -> {
         byte[] document = new byte[50_000];
@@ -61,13 +66,10 @@ class OpenRequestsTest {
             context.emit(OUT, "unknown", new byte[0]);
         }
     };
-    private final Nodes.Deployment job = nodes
-    .new Deployment(
-            "test",
-            Job.reading("in", Codecs.STRING, Codecs.STRING)
-                    .writing(OUT)
-                    .process((key, word, context) -> function.process(key, word, context)),
-            "c:1");
+    private final Job code = Job.reading("in", Codecs.STRING, Codecs.STRING)
+            .writing(OUT)
+            .process((key, word, context) -> function.process(key, word, context));
+    private final Nodes.Deployment job = nodes.new Deployment("test", code, "c:1");
 
     @Test
     void aRequestThatHasTimedOutKeepsItsPlaceUntilItEnds() {
@@ -373,20 +375,78 @@ class OpenRequestsTest {
     }
 
     @Test
-    void aRequestOfAFencedWorkerThatOutlastsItsTimeoutIsNotOvertaken() {
+    void aRequestOfAFencedWorkerThatOutlastsItsTimeoutHasALowerTokenThanThoseThatOvertakeIt() {
+        function = (_, word, context) -> context.call(fenced, word);
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        IntStream.range(0, 20).forEach(_ -> send("k", "quick"));
+        send("k", SLOW);
+        nodes.await(() -> requests.contains(SLOW));
+
+        nodes.kill("w:1");
+        nodes.await(() -> endings.size() == 2);
+
+        assertThatTokensRise();
+    }
+
+    @Test
+    void aLaterJobsTokensAreHigherAlthoughItsEpochsBeginAgain() {
+        function = (_, word, context) -> context.call(fenced, word);
+        start();
+        IntStream.range(0, 5).forEach(_ -> send("k", "quick"));
+        nodes.await(() -> requests.size() == 5);
+
+        Nodes.Deployment later = nodes.new Deployment("test", code, "d:1");
+        later.worker("v:1");
+        nodes.run(later.controller("d:1").client());
+        later.log.add(new Partition("in", 0), Codecs.STRING.encode("k"), Codecs.STRING.encode("quick"));
+        nodes.await(() -> requests.size() == 6);
+
+        assertThatTokensRise();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a split", "a move", "a failover"})
+    void aServiceThatOnlyReadsWaitsForNothing(String change) {
+        Service<String, String> reading =
+                fenced.readOnly().withTimeout(Duration.ofMinutes(5)).withMaxInFlight(10);
+        function = (_, word, context) -> context.call(reading, word);
         Client client = start();
         job.worker("v:1");
         nodes.await(client, status -> status.workers().size() == 2);
         send("k", SLOW);
         nodes.await(() -> !requests.isEmpty());
 
-        nodes.kill("w:1");
-        nodes.pass(Duration.ofSeconds(30));
+        switch (change) {
+            case "a split" -> client.command(new Command.Split(Optional.empty()), _ -> {});
+            case "a move" -> client.command(new Command.Drain("w1"), _ -> {});
+            default -> nodes.kill("w:1");
+        }
+        nodes.pass(Duration.ofSeconds(3));
 
-        KnownBug.expectFailure(
-                "V3",
-                "but was: 2",
-                () -> assertThat(endings).as("open requests").hasSize(1));
+        assertThat(endings).as("open requests").hasSize(2);
+        assertThatTokensRise();
+    }
+
+    @Test
+    void aServiceThatMayWriteStillWaitsBesideOneThatOnlyReads() {
+        Service<String, String> reading = fenced.readOnly();
+        function = (_, word, context) -> {
+            context.call(reading, "read");
+            context.call(echo, word);
+        };
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
+        nodes.await(() -> requests.contains(SLOW));
+
+        nodes.kill("w:1");
+        nodes.pass(echo.timeout());
+
+        assertThat(requests).containsExactly("read", SLOW, "read");
+        nodes.await(() -> requests.size() == 4);
     }
 
     @Test
@@ -430,6 +490,11 @@ class OpenRequestsTest {
         sendBehindASlowOne(1000);
 
         assertThat(documents.size()).isLessThan(500);
+    }
+
+    private void assertThatTokensRise() {
+        assertThat(tokens).isSorted().doesNotHaveDuplicates();
+        assertThat(tokens).map(FencingToken::toString).isSorted().doesNotHaveDuplicates();
     }
 
     private Duration waitForARequestAfterDraining(String worker, Client client) {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Topics;
@@ -91,7 +92,10 @@ final class Creation {
                 inputs,
                 outputs,
                 hasInternalTopic ? ProducerTags.forJob(chosen) : ProducerTags.NONE,
-                featureLevel);
+                featureLevel,
+                featureLevel >= Feature.CREATION_TIME.level()
+                        ? context.ports().loop().wallMillis()
+                        : 0);
     }
 
     private static JobTopology withBacklogs(LeaderContext context, JobTopology layout, List<Log.Extent> extents) {

@@ -29,7 +29,10 @@ public enum Feature {
     SCHEMA_VERDICTS(1),
 
     /** A schema holds the bytes of its codecs' example values. */
-    CODEC_EXAMPLES(1);
+    CODEC_EXAMPLES(1),
+
+    /** A job knows when it was created, so that its fencing tokens follow those of earlier jobs. */
+    CREATION_TIME(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

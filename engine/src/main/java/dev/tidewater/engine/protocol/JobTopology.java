@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param outputs internal topics included
  * @param producerTag none for a job of one stage, or one that an earlier release created
  * @param featureLevel the level in force, which says what {@link Feature}s nodes may use
+ * @param createdMillis the first part of its fencing tokens; 0 if it was created without {@link Feature#CREATION_TIME}
  */
 public record JobTopology(
         @Field(1) String instance,
@@ -33,13 +34,20 @@ public record JobTopology(
         @Field(3) List<Topic> outputs,
         @Field(value = 33, optional = true) int producerTag,
         @Field(value = 4, optional = true) int featureLevel,
+        @Field(value = 240, optional = true) long createdMillis,
         @Derived PartitionIds ids) {
-    public JobTopology(String instance, List<Input> inputs, List<Topic> outputs, int producerTag, int featureLevel) {
-        this(instance, inputs, outputs, producerTag, featureLevel, idsOf(inputs));
+    public JobTopology(
+            String instance,
+            List<Input> inputs,
+            List<Topic> outputs,
+            int producerTag,
+            int featureLevel,
+            long createdMillis) {
+        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, idsOf(inputs));
     }
 
     public JobTopology(String instance, List<Input> inputs, List<Topic> outputs) {
-        this(instance, inputs, outputs, ProducerTags.NONE, Feature.LATEST_LEVEL);
+        this(instance, inputs, outputs, ProducerTags.NONE, Feature.LATEST_LEVEL, 0);
     }
 
     /**
@@ -127,7 +135,8 @@ public record JobTopology(
                 inputs,
                 Stream.concat(outputs.stream(), Stream.of(output)).toList(),
                 producerTag,
-                featureLevel);
+                featureLevel,
+                createdMillis);
     }
 
     public JobTopology withChanged(Topic output) {
@@ -138,11 +147,12 @@ public record JobTopology(
                         .map(each -> each.name().equals(output.name()) ? output : each)
                         .toList(),
                 producerTag,
-                featureLevel);
+                featureLevel,
+                createdMillis);
     }
 
     public JobTopology atFeatureLevel(int level) {
-        return new JobTopology(instance, inputs, outputs, producerTag, level);
+        return new JobTopology(instance, inputs, outputs, producerTag, level, createdMillis);
     }
 
     /** Whether every node of the job understands a feature, so that this one may use it. Once true, it stays true. */
@@ -162,7 +172,7 @@ public record JobTopology(
     public JobTopology with(int stage, InputState state) {
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, inputs.get(stage).with(state));
-        return new JobTopology(instance, List.copyOf(changed), outputs, producerTag, featureLevel);
+        return new JobTopology(instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis);
     }
 
     /** The id that the job publishes under, given one that Kafka has allotted. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Service;
@@ -133,7 +134,7 @@ class ParkedCallTest {
 
         for (Outcome outcome = start(call); outcome instanceof Outcome.Asks asks; outcome = call.resume()) {
             requests++;
-            call.onReply(ServiceReply.of(asks.request()));
+            call.onReply(ServiceReply.of(asks.request().apply(new FencingToken(0, 1, requests))));
         }
 
         assertThat(answers).containsExactly("word");

@@ -328,7 +328,8 @@ public final class JobCall<K, V> implements Context {
         }
         ServiceReply reply;
         while ((reply = replies.take(service, request)) == null) {
-            parking.await(new Outcome.Asks(service, () -> service.handler().handle(request)));
+            parking.await(
+                    new Outcome.Asks(service, token -> () -> service.handler().handle(request, token)));
         }
         if (reply.failure() != null) {
             throw new ServiceException(service.name(), reply.failure());

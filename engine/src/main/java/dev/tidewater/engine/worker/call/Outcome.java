@@ -1,8 +1,10 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.api.Service;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 
 /** How far one call of the job's code has come. */
 public sealed interface Outcome {
@@ -16,7 +18,7 @@ public sealed interface Outcome {
 
     record Missed(PageQuery query) implements Waits {}
 
-    record Asks(Service<?, ?> service, Callable<?> request) implements Waits {}
+    record Asks(Service<?, ?> service, Function<FencingToken, Callable<?>> request) implements Waits {}
 
     /** It only peeks, and has come to state that is in memory. It is not to be resumed. */
     record Peeked() implements Waits {}

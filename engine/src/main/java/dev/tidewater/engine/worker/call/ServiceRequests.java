@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.api.Service;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
@@ -33,8 +34,16 @@ public final class ServiceRequests {
         }
     }
 
+    /** Stands for a key in its read-only requests, which keep their order within an epoch and have none beyond it. */
+    private record Reader(Object key, long epoch) {}
+
     private record Request(
-            Outcome.Asks asks, Object key, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {}
+            Outcome.Asks asks,
+            FencingToken token,
+            Object key,
+            long rank,
+            BooleanSupplier isWanted,
+            Consumer<ServiceReply> then) {}
 
     private static final class Limit {
         final Queue<Request> waiting = new PriorityQueue<>(Comparator.comparingLong(Request::rank));
@@ -82,8 +91,15 @@ public final class ServiceRequests {
      * @param key equal for requests that must not be open together; a {@link Key}, unless they have no order to keep
      * @param isWanted asked when there is a place for it; if it is false, the request is never made
      */
-    public void send(Outcome.Asks asks, Object key, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {
-        enqueue(new Request(asks, key, rank, isWanted, then));
+    public void send(
+            Outcome.Asks asks,
+            FencingToken token,
+            Object key,
+            long rank,
+            BooleanSupplier isWanted,
+            Consumer<ServiceReply> then) {
+        Object asker = asks.service().isReadOnly() ? new Reader(key, token.epoch()) : key;
+        enqueue(new Request(asks, token, asker, rank, isWanted, then));
     }
 
     public RecentFences fences() {
@@ -94,7 +110,7 @@ public final class ServiceRequests {
         return lease;
     }
 
-    /** Runs an action, perhaps at once, when no key of a range has a request open. The range must make no more. */
+    /** Runs an action, perhaps at once, when no key of a range has a request open that may write. The range must make no more. */
     public void whenNoneIsOpen(Range range, Runnable then) {
         if (!hasOpen(range)) {
             then.run();
@@ -210,7 +226,7 @@ public final class ServiceRequests {
             overdue.put(key, new Overdue(service.name(), loop.nanos()));
             request.then().accept(reply);
         };
-        tasks.callService(request.asks().request(), service.timeout(), onReply, () -> {
+        tasks.callService(request.asks().request().apply(request.token()), service.timeout(), onReply, () -> {
             limit.inFlight--;
             overdue.remove(key);
             behindOpen.remove(key);

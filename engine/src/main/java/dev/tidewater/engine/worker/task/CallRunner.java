@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.api.FencingToken;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Loop;
@@ -32,16 +34,19 @@ final class CallRunner {
     private final RangeCache cache;
     private final ParkedCopies copies;
     private final int partition;
+    private final Epoch epoch;
     private final UndeclaredStates.OfRange undeclared;
     private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Consumer<PendingCall> onWoken;
+    private long requestCount;
 
     /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
     CallRunner(
             TaskContext workshop,
             RangeCache cache,
             int partition,
+            Epoch epoch,
             UndeclaredStates.OfRange undeclared,
             Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
@@ -52,6 +57,7 @@ final class CallRunner {
         this.cache = cache;
         this.copies = workshop.facilities().memory().parkedCopies();
         this.partition = partition;
+        this.epoch = epoch;
         this.undeclared = undeclared;
         this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
@@ -204,7 +210,7 @@ final class CallRunner {
         int attempt = pending.attempts;
         Object asker = askerOf(pending, call);
         BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
-        workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
+        workshop.services().send(asks, nextToken(), asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
                 // The whole call is run again, since the handler may have used up its request.
                 if (reply.paused()) {
@@ -215,6 +221,11 @@ final class CallRunner {
                 wake(pending, call);
             }
         });
+    }
+
+    /** A key has one call that asks at a time, so its requests begin in the order of their tokens. */
+    private FencingToken nextToken() {
+        return new FencingToken(workshop.inputs().layout().createdMillis(), epoch.number(), ++requestCount);
     }
 
     /** Only records with no key have no order to keep. */

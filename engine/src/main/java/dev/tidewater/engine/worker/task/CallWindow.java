@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.api.Timer;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
@@ -66,6 +67,7 @@ final class CallWindow {
 
     CallWindow(
             TaskContext workshop,
+            Epoch epoch,
             InputQueue input,
             RangeCache cache,
             @Nullable RangeTimers timers,
@@ -85,6 +87,7 @@ final class CallWindow {
                 workshop,
                 cache,
                 partition,
+                epoch,
                 undeclared,
                 pending -> pending == head,
                 this::isNextOfItsKey,

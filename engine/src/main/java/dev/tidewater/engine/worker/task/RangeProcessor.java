@@ -96,7 +96,7 @@ public final class RangeProcessor {
                 : null;
         this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
-        this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
+        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
         this.blockage = new Blockage(workshop.facilities(), start);

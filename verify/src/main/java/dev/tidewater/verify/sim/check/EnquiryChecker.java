@@ -31,7 +31,7 @@ public final class EnquiryChecker {
         long turn = history.turns++;
         String seen = "";
         if (Enquiries.asksOn(turn)) {
-            history.turnsThatAsk.put(Long.toString(id), turn);
+            history.turnsThatAsk.put(Enquiries.callOf(id), turn);
         } else {
             seen = history.notes.getOrDefault(Enquiries.slotReadBy(id), "");
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.api.Service;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -11,12 +12,14 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Wiretap;
 import dev.tidewater.verify.sim.jobs.Alarms;
 import dev.tidewater.verify.sim.jobs.Lookups;
+import dev.tidewater.verify.sim.jobs.Lookups.Answer;
 import dev.tidewater.verify.sim.jobs.Lookups.Request;
 import dev.tidewater.verify.sim.world.Coverage;
 import dev.tidewater.verify.sim.world.Situation;
@@ -34,12 +37,13 @@ import java.util.concurrent.Callable;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * P16: a request to a service is one that a single pass over the log would make. A worker makes a key's requests in order, one at
  * a time and once each, until it gives up that key's range, begins a new term, or tries again a failed call of that key. It keeps to each
- * service's limit, and makes no request for a key that it has been told to give up.
+ * service's limit, and makes no request for a key that it has been told to give up. A key's tokens rise, and name an epoch that holds it.
  */
 public final class RequestChecker {
     private static final Comparator<Request> ORDER =
@@ -90,10 +94,11 @@ public final class RequestChecker {
         private final Map<Term, Message.Assignment> assignments = new HashMap<>();
         private final Set<Epoch> released = new HashSet<>();
         private final Map<String, Request> latest = new HashMap<>();
+        private final Map<String, FencingToken> latestTokens = new HashMap<>();
         private final Set<Step> made = new HashSet<>();
 
         // Replaced and not cleared, so that a late reply changes only what it was counted in.
-        private Set<String> waitingKeys = new HashSet<>();
+        private Map<String, Answer> openByKey = new HashMap<>();
         private Map<String, Integer> inFlight = new HashMap<>();
 
         // The engine names a blocked call's key before its exception, and that of an early retry after saying that it
@@ -108,14 +113,16 @@ public final class RequestChecker {
 
         @Override
         public void callService(Callable<?> call, Duration timeout, Consumer<ServiceReply> then) {
-            Request request =
-                    (Request) Objects.requireNonNull(ServiceReply.of(call).answer());
+            Answer answer =
+                    (Answer) Objects.requireNonNull(ServiceReply.of(call).answer());
+            Request request = answer.request();
             Service<?, ?> service = Lookups.serviceFor(request);
-            Set<String> keys = waitingKeys;
+            Map<String, Answer> keys = openByKey;
             Map<String, Integer> counts = inFlight;
             requests.add(request);
             checkOwner(request);
-            checkOrder(request);
+            checkOrder(answer);
+            checkToken(request, answer.token());
             int open = counts.merge(service.name(), 1, Integer::sum);
             if (open > service.maxInFlight()) {
                 throw new Violation("P16", host + " has " + open + " requests open at service " + service.name());
@@ -124,21 +131,37 @@ public final class RequestChecker {
                 coverage.reached(Situation.SERVICE_AT_ITS_LIMIT);
             }
             ports.tasks().callService(call, timeout, reply -> {
-                keys.remove(request.key());
+                keys.remove(request.key(), answer);
                 counts.merge(service.name(), -1, Integer::sum);
                 then.accept(reply);
             });
         }
 
         private void checkOwner(Request request) {
-            if (assignments.values().stream()
-                    .flatMap(assignment -> assignment.grants().stream())
-                    .noneMatch(grant -> grant.successors().isEmpty() && mayHold.test(grant.range(), request.key()))) {
+            if (grantsFor(request).noneMatch(grant -> grant.successors().isEmpty())) {
                 throw new Violation("P16", host + " made " + request + " after it was told to release that key");
             }
         }
 
-        private void checkOrder(Request request) {
+        /** That a key's epochs rise from owner to owner is for {@link OwnershipChecker} to judge. */
+        private void checkToken(Request request, FencingToken token) {
+            FencingToken before = latestTokens.put(request.key(), token);
+            if (before != null && before.compareTo(token) >= 0) {
+                throw new Violation("P16", host + " gave " + request + " the token " + token + " after " + before);
+            }
+            if (grantsFor(request).noneMatch(grant -> grant.epoch().number() == token.epoch())) {
+                throw new Violation("P16", host + " gave " + request + " another epoch's token " + token);
+            }
+        }
+
+        private Stream<Grant> grantsFor(Request request) {
+            return assignments.values().stream()
+                    .flatMap(assignment -> assignment.grants().stream())
+                    .filter(grant -> mayHold.test(grant.range(), request.key()));
+        }
+
+        private void checkOrder(Answer answer) {
+            Request request = answer.request();
             Request before = latest.put(request.key(), request);
             if (!made.add(new Step(request.key(), request.call(), request.step()))) {
                 throw new Violation("P16", host + " repeated " + request + " with no move, failure or exception");
@@ -146,7 +169,7 @@ public final class RequestChecker {
             if (before != null && ORDER.compare(before, request) >= 0) {
                 throw new Violation("P16", host + " made " + request + " after " + before);
             }
-            if (!waitingKeys.add(request.key())) {
+            if (openByKey.put(request.key(), answer) != null) {
                 throw new Violation("P16", host + " made " + request + " while " + before + " was open");
             }
         }
@@ -155,7 +178,7 @@ public final class RequestChecker {
             switch (message) {
                 case Message.Join _ -> {
                     allowRepeats(_ -> true);
-                    waitingKeys = new HashSet<>();
+                    openByKey = new HashMap<>();
                     inFlight = new HashMap<>();
                     assignments.clear();
                 }
@@ -174,8 +197,13 @@ public final class RequestChecker {
         private void onReleased(Checkpoint closing) {
             if (released.add(closing.epoch())) {
                 allowRepeats(key -> mayHold.test(closing.range(), key));
-                // A record with no key has no order to keep, so its range does not wait for its request.
-                waitingKeys.removeIf(key -> key.startsWith(Alarms.TIP));
+                // A record with no key has no order to keep, so its range does not wait for its request. Nor does it
+                // for a read.
+                openByKey.keySet().removeIf(key -> key.startsWith(Alarms.TIP));
+                openByKey
+                        .values()
+                        .removeIf(open -> Lookups.serviceFor(open.request()).isReadOnly()
+                                && mayHold.test(closing.range(), open.request().key()));
             }
         }
 

@@ -39,6 +39,11 @@ public final class Enquiries {
         return id * 7 % SLOTS;
     }
 
+    /** Names an event in its requests. Some go to a service that only reads. */
+    public static String callOf(long id) {
+        return (id % 5 == 0 ? Lookups.READ : "") + id;
+    }
+
     public static long slotWrittenBy(long id) {
         return id % SLOTS;
     }
@@ -53,7 +58,7 @@ public final class Enquiries {
         context.state(TURNS).set(turn + 1);
         String seen = "";
         if (asksOn(turn)) {
-            Lookups.ask(context, key, Long.toString(id), turn, 0, 0);
+            Lookups.ask(context, key, callOf(id), turn, 0, 0);
         } else {
             seen = context.state(NOTES).getOrDefault(slotReadBy(id), "");
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim.jobs;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
@@ -130,7 +131,7 @@ public final class LedgerOracle {
         @SuppressWarnings("unchecked") // The ledger's services answer with the request.
         public <Q, A> A call(Service<Q, A> service, Q request) {
             lookup = lookup == null ? (Lookups.Request) request : lookup;
-            return (A) request;
+            return (A) new Lookups.Answer((Lookups.Request) request, new FencingToken(0, 0, 0));
         }
 
         @Override

@@ -1,16 +1,22 @@
 package dev.tidewater.verify.sim.jobs;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
 import java.time.Duration;
 
-/** The other systems that the simulated jobs call. Each answers with the request itself, so a checker can see it. */
+/** The other systems that the simulated jobs call. Each answers with the request and its token, so a checker can see them. */
 public final class Lookups {
     /** Requests often wait for a place here. */
-    private static final Service<Request, Request> NARROW = service("narrow", 2);
+    private static final Service<Request, Answer> NARROW = service("narrow", 2);
 
-    private static final Service<Request, Request> WIDE = service("wide", 30);
+    private static final Service<Request, Answer> WIDE = service("wide", 30);
+    private static final Service<Request, Answer> READ_ONLY =
+            service("read-only", 30).readOnly();
+
+    /** Starts the name of a call whose requests only read. */
+    static final String READ = "read ";
 
     /**
      * @param call names the event or timer among those of its key
@@ -20,14 +26,21 @@ public final class Lookups {
      */
     public record Request(String key, String call, long turn, long state, int step) {}
 
+    public record Answer(Request request, FencingToken token) {}
+
     private Lookups() {}
 
-    private static Service<Request, Request> service(String name, int maxInFlight) {
-        return new Service<>(name, request -> request, Duration.ofMillis(100), maxInFlight);
+    private static Service<Request, Answer> service(String name, int maxInFlight) {
+        return Service.<Request, Answer>fenced(name, Answer::new)
+                .withTimeout(Duration.ofMillis(100))
+                .withMaxInFlight(maxInFlight);
     }
 
     /** Where a request goes. */
-    public static Service<Request, Request> serviceFor(Request request) {
+    public static Service<Request, Answer> serviceFor(Request request) {
+        if (request.call().startsWith(READ)) {
+            return READ_ONLY;
+        }
         return Math.floorMod(request.key().hashCode() + request.call().hashCode() + request.step(), 4) == 0
                 ? NARROW
                 : WIDE;
@@ -38,7 +51,7 @@ public final class Lookups {
         for (int step = firstStep; ; step++) {
             Request request = new Request(key, call, turn, state, step);
             try {
-                Request answer = context.call(serviceFor(request), request);
+                Request answer = context.call(serviceFor(request), request).request();
                 if (!answer.equals(request)) {
                     throw new IllegalStateException(request + " was given the answer to " + answer);
                 }

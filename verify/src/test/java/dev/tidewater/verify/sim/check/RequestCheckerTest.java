@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim.check;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.FencingToken;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
@@ -15,6 +16,7 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.verify.sim.jobs.Lookups.Answer;
 import dev.tidewater.verify.sim.jobs.Lookups.Request;
 import dev.tidewater.verify.sim.world.Coverage;
 import java.time.Duration;
@@ -32,6 +34,7 @@ class RequestCheckerTest {
             new RequestChecker(new Coverage(), (range, key) -> key.equals("" + range.partition()));
     private final RequestChecker.Watch worker =
             checker.new Watch("w1", new Ports(null, null, null, new PromptService(), null, null, null));
+    private long requestCount;
 
     RequestCheckerTest() {
         List<Grant> grants = Stream.of(0, 1)
@@ -86,7 +89,8 @@ class RequestCheckerTest {
     }
 
     private void ask(String key) {
-        worker.callService(() -> new Request(key, "event", 0, 0, 0), Duration.ZERO, _ -> {});
+        FencingToken token = new FencingToken(0, Long.parseLong(key) + 1, ++requestCount);
+        worker.callService(() -> new Answer(new Request(key, "event", 0, 0, 0), token), Duration.ZERO, _ -> {});
     }
 
     private static final class PromptService implements Tasks {
