@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Partition;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -26,24 +29,34 @@ class ManyNotesTest {
 
     private final Nodes nodes = new Nodes(PARTITIONS);
     private final List<Long> counts = new ArrayList<>();
-    private final Job counting = Job.reading("in", Codecs.STRING, Codecs.BYTES).process((_, _, context) -> {
+    private final List<ValueSpec<Long>> specs = IntStream.range(0, STATES)
+            .mapToObj(i -> new ValueSpec<>("an-undeclared-count-" + i, Codecs.LONG))
+            .toList();
+    private final KeyedFunction<String, byte[]> function = (_, _, context) -> {
         long count = 0;
-        for (int i = 0; i < STATES; i++) {
-            var state = context.state(new ValueSpec<>("an-undeclared-count-" + i, Codecs.LONG));
+        for (ValueSpec<Long> spec : specs) {
+            var state = context.state(spec);
             count = state.orElse(0L) + 1;
             state.set(count);
         }
         counts.add(count);
-    });
+    };
+    private final Job counting = Job.reading("in", Codecs.STRING, Codecs.BYTES).process(function);
+
+    /** It needs no operator's word, which would excuse lost notes. */
+    private final Job declaring = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+            .keeping(specs.toArray(StateSpec[]::new))
+            .process(function);
+
     private final Nodes.Deployment job = nodes.new Deployment("test", counting, "c:1");
     private final Client client = job.controller("c:1").client();
 
     @Test
     void aCrashAfterAnUpgradeBlocksNothing() {
-        start("w:1", "first");
+        start("w:1", counting, "first");
         nodes.run(client);
         countInEveryPartition(1);
-        start("w:2", "second");
+        start("w:2", declaring, "second");
         nodes.await(client, status -> status.workers().size() == 2);
         client.command(new Command.Drain("w1"), _ -> {});
         nodes.await(
@@ -51,7 +64,7 @@ class ManyNotesTest {
         countInEveryPartition(2);
 
         nodes.kill("w:2");
-        start("w:3", "second");
+        start("w:3", declaring, "second");
         nodes.await(
                 client,
                 status -> status.running()
@@ -60,8 +73,8 @@ class ManyNotesTest {
         countInEveryPartition(3);
     }
 
-    private void start(String address, String build) {
-        job.worker(address).introduce(Code.of(counting, build, List.of()), Assertions::fail);
+    private void start(String address, Job code, String build) {
+        job.worker(address, code).introduce(Code.of(code, build, List.of()), Assertions::fail);
     }
 
     private void countInEveryPartition(long expected) {

@@ -397,6 +397,7 @@ class OpenRequestsTest {
         IntStream.range(0, 5).forEach(_ -> send("k", "quick"));
         nodes.await(() -> requests.size() == 5);
 
+        nodes.loop.setWallMillis(nodes.loop.wallMillis() + 1);
         Nodes.Deployment later = nodes.new Deployment("test", code, "d:1");
         later.worker("v:1");
         nodes.run(later.controller("d:1").client());

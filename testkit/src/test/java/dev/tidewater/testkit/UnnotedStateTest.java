@@ -84,8 +84,11 @@ class UnnotedStateTest {
         moveTo(counting, "second", "count");
         nodes.await(() -> counts.size() == 1);
         nodes.pass(Duration.ofMillis(200));
-        moveTo(counting, "third");
+        moveTo(job(Codecs.KAFKA_LONG), "retyped", "count");
         send("count");
+        awaitProblem("refuses this code the state 'count'");
+        moveTo(counting, "third", "count");
+        nodes.await(() -> counts.size() == 2);
         assertThat(counts).containsExactly(1L, 2L);
     }
 

@@ -139,7 +139,7 @@ final class GarbageCollector {
             if (report.isEmpty()) {
                 return Optional.empty();
             }
-            report.get().restatement().checkpoints().stream()
+            report.get().restatement().wholeCheckpoints().stream()
                     .filter(checkpoint -> state.isOpen(checkpoint.epoch()))
                     .forEach(roots::add);
         }
