@@ -235,6 +235,7 @@ public final class Node {
                 .map(id -> new Origin(
                         new SavepointId(id),
                         config.loaded().code().schema(),
+                        config.loaded().build(),
                         inheritance.freshInput(),
                         inheritance.sameInput().orElse(false),
                         inheritance.skipLostInput(),
