@@ -6,19 +6,23 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
+import dev.tidewater.engine.storage.schema.Vouching;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -37,11 +41,9 @@ class UnnotedStateTest {
     void theLastOfManyStatesIsNotMisreadByOtherCode() {
         useManyStates();
 
-        moveTo(job(Codecs.KAFKA_LONG), "second");
+        assertThat(refusalOf(job(Codecs.KAFKA_LONG), "second")).contains("--same-fields in:undeclared");
         send("s" + MANY);
-        awaitProblem("--same-fields in:undeclared");
 
-        moveTo(counting, "first");
         nodes.await(() -> counts.size() == MANY + 1);
         assertThat(counts.getLast()).isEqualTo(2);
     }
@@ -82,8 +84,11 @@ class UnnotedStateTest {
         moveTo(counting, "second", "count");
         nodes.await(() -> counts.size() == 1);
         nodes.pass(Duration.ofMillis(200));
-        moveTo(counting, "third");
+        moveTo(job(Codecs.KAFKA_LONG), "retyped", "count");
         send("count");
+        awaitProblem("refuses this code the state 'count'");
+        moveTo(counting, "third", "count");
+        nodes.await(() -> counts.size() == 2);
         assertThat(counts).containsExactly(1L, 2L);
     }
 
@@ -123,11 +128,43 @@ class UnnotedStateTest {
         assertThat(rangeOf("second", left).use(count)).isEmpty();
         assertThat(rangeOf("second", right).use(count)).isEmpty();
 
-        Optional<String> refusal =
-                rangeOf("second", StateNote.union(left, right)).use(count);
+        List<Checkpoint> ranges = Stream.of(left, right)
+                .map(notes -> Checkpoint.empty(new Epoch(1), Range.whole(0), 0).withNotes(notes))
+                .toList();
+        Vouching vouching = new Vouching(CodecHistory.NONE, List.of(), ranges, _ -> 0);
+        Code second = Code.of(counting, "second", List.of());
+        Code vouched = second.withSameFields(List.of("in:undeclared"));
 
-        KnownBug.expectFailure(
-                "X20", "too much such state", () -> assertThat(refusal).isEmpty());
+        assertThat(vouching.doubtAbout(Code.of(counting, "first", List.of()))).isEmpty();
+        assertThat(vouching.doubtAbout(second).orElse("")).contains("--same-fields in:undeclared");
+        assertThat(rangeOf("second", StateNote.union(left, right)).use(count).orElse(""))
+                .contains("too much such state");
+        assertThat(vouching.doubtAbout(vouched)).isEmpty();
+        assertThat(new UndeclaredStates(counting.stages().getFirst(), vouched, Trust.USUAL)
+                        .ofRange(StateNote.union(left, right))
+                        .use(count))
+                .isEmpty();
+    }
+
+    @Test
+    void anUpgradeOverUndeclaredStateNeedsAWordUnlessItDeclaresThatState() {
+        Job declaring = Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .keeping(new ValueSpec<>("count", Codecs.LONG))
+                .process((_, _, _) -> {});
+        start(counting, Code.of(counting, "first", List.of()));
+        nodes.run(client);
+        send("count");
+
+        assertThat(refusalOf(counting, "second")).contains("such as 'count'", "--same-fields in:undeclared");
+        moveTo(declaring, "second");
+    }
+
+    private String refusalOf(Job code, String build) {
+        nodes.pass(job.settings.failureTimeout());
+        List<String> refusals = new ArrayList<>();
+        job.worker("refused:1", code).introduce(Code.of(code, build, List.of()), refusals::add);
+        nodes.await(() -> !refusals.isEmpty());
+        return refusals.getFirst();
     }
 
     private List<StateNote> notesOfSome(String prefix) {

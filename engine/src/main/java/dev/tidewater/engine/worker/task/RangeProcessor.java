@@ -96,7 +96,7 @@ public final class RangeProcessor {
                 : null;
         this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
-        this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
+        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -194,6 +194,10 @@ public final class RangeProcessor {
         skippedTimers.clear();
         Checkpoint before = sealed;
         List<StateNote> notes = undeclared.drain();
+        if (!notes.isEmpty()) {
+            // The controller learns of undeclared state from restatements, and must know of it before an upgrade.
+            workshop.committer().afterNextCommit(workshop.committer()::restateSoon);
+        }
         byte[] groups = changes.drain();
         JournalRecord.Section section =
                 new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes);
