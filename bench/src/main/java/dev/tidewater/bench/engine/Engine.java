@@ -21,6 +21,14 @@ public interface Engine {
         return 0;
     }
 
+    /** Returns once there are so many workers, spares included. Those that a shrink released are replaced. */
+    default void provideWorkers(int workers) throws InterruptedException {}
+
+    /** Whether {@link #provideWorkers} would have anything to do. */
+    default boolean lacksWorkers(int workers) {
+        return false;
+    }
+
     String bootstrap();
 
     /** Once it has started. */
@@ -60,6 +68,11 @@ public interface Engine {
 
     /** The brokers on this machine that the engine started. */
     List<ProcessHandle> brokerProcesses();
+
+    /** The controllers on this machine that the engine started. */
+    default List<ProcessHandle> controllerProcesses() {
+        return List.of();
+    }
 
     /** Ends every process that it started, even in the middle of {@link #start}. */
     void stop() throws InterruptedException;

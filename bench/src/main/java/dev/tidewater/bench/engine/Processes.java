@@ -39,25 +39,6 @@ public final class Processes {
         return process.isAlive() && process.info().command().isPresent();
     }
 
-    /** Confines each process to a core of its own, as far as there are cores, starting from the last. */
-    public static void pinEach(List<ProcessHandle> processes) throws InterruptedException {
-        String allowed = run(
-                List.of("taskset", "-cp", Long.toString(ProcessHandle.current().pid())));
-        List<Integer> cores = new ArrayList<>();
-        for (String span : allowed.substring(allowed.lastIndexOf(' ') + 1).split(",", -1)) {
-            String[] ends = span.split("-", -1);
-            IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
-                    .forEach(cores::addFirst);
-        }
-        for (int i = 0; i < processes.size(); i++) {
-            run(List.of(
-                    "taskset",
-                    "-acp",
-                    cores.get(i % cores.size()).toString(),
-                    Long.toString(processes.get(i).pid())));
-        }
-    }
-
     public static void deleteTree(Path root) throws InterruptedException {
         run(List.of("rm", "-rf", "--", root.toString()));
     }

@@ -23,6 +23,11 @@ public record Progress(
     /** The counter of workers that came back under an id that had been seen before. */
     public static final String REJOINS = "rejoins";
 
+    public static final String MOVED_BYTES = "moved bytes";
+
+    /** The counter of misses for which a whole range had to wait. */
+    public static final String STOPPING_MISSES = "misses that stopped a range";
+
     /** For whoever does not ask. */
     public static final Progress UNKNOWN = new Progress(0, false, false, 0, Map.of(), List.of());
 }

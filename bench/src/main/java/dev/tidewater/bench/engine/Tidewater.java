@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Tidewater implements Engine {
     private static final int RESCALE_ATTEMPTS = 4;
     private static final List<Map.Entry<String, String>> COUNTER_LABELS = List.of(
-            Map.entry("moved_bytes", "moved bytes"),
+            Map.entry("moved_bytes", Progress.MOVED_BYTES),
             Map.entry("first_touch_fetches", "first-touch fetches"),
             Map.entry("commits_before_landing", "commits before landing"),
             Map.entry("misses", "cache misses"),
+            Map.entry("stopping_misses", Progress.STOPPING_MISSES),
             Map.entry("twin_reads", "twin reads"));
 
     private final EngineSpec spec;
@@ -91,6 +92,19 @@ final class Tidewater implements Engine {
         });
         answers.keySet().removeAll(readyTerms);
         return answers.size();
+    }
+
+    @Override
+    public boolean lacksWorkers(int workers) {
+        return status().everyone().size() < workers;
+    }
+
+    @Override
+    public void provideWorkers(int workers) throws InterruptedException {
+        if (spec.url().isEmpty()) {
+            Processes.run(command("up", "--workers=" + wantedWorkers, "--spares=" + Math.max(0, workers - wantedWorkers)));
+        }
+        Awaiting.status(api(), workers + " workers to join", now -> now.everyone().size() >= workers);
     }
 
     @Override
@@ -195,6 +209,15 @@ final class Tidewater implements Engine {
 
     @Override
     public List<ProcessHandle> brokerProcesses() {
+        return started("broker");
+    }
+
+    @Override
+    public List<ProcessHandle> controllerProcesses() {
+        return started("controller");
+    }
+
+    private List<ProcessHandle> started(String kind) {
         if (spec.url().isPresent()) {
             return List.of();
         }
@@ -202,8 +225,8 @@ final class Tidewater implements Engine {
             JsonNode cluster = TidewaterApi.JSON.readTree(clusterFile().toFile());
             return cluster.path("processes")
                     .valueStream()
-                    .filter(process -> process.path("kind").asText().equals("broker"))
-                    .flatMap(broker -> ProcessHandle.of(broker.path("pid").asLong()).stream())
+                    .filter(process -> process.path("kind").asText().equals(kind))
+                    .flatMap(process -> ProcessHandle.of(process.path("pid").asLong()).stream())
                     .toList();
         } catch (IOException e) {
             throw new BenchException("cannot read " + clusterFile() + ": " + e, e);
@@ -264,14 +287,15 @@ final class Tidewater implements Engine {
         String store = "--store="
                 + spec.store().orElse(spec.directory().resolve("store").toString());
         List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store));
-        command.addAll(List.of("--job=" + spec.job().name(), "--generator=" + history.generator(), "--start=earliest"));
+        command.addAll(spec.job().code());
+        command.addAll(List.of("--generator=" + history.generator(), "--start=earliest"));
         command.add("--partitions=" + spec.partitions());
         command.add("--scratch=" + Files.createDirectories(spec.directory()));
         String id = "history-" + UUID.randomUUID();
         command.add("--id=" + id);
         history.arguments().forEach(argument -> command.add("--arg=" + argument));
         Processes.run(command);
-        return List.of(store, "--from-savepoint=" + id);
+        return List.of(store, "--from-savepoint=" + id, "--skip-savepoint-check");
     }
 
     private void refresh() throws IOException, InterruptedException {

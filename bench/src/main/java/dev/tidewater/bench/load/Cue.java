@@ -20,6 +20,15 @@ public sealed interface Cue {
     /** On top of the live traffic, so many meters get one bill or reading each, evenly over this time. */
     record Sweep(int meters, boolean bills, long startMicros, long lengthMillis) implements Cue {}
 
+    /** On top of the live traffic, so many meters a second each send a surge, until {@link Calm}. */
+    record Surges(Surge surge, long startMicros, double metersPerSecond) implements Cue {}
+
+    /** Live events are spread over the meters as this {@link Traffic} says, until {@link Calm}. */
+    record Redraw(String traffic) implements Cue {}
+
+    /** Only the run's usual live traffic goes on. */
+    record Calm() implements Cue {}
+
     /** Live traffic stops. */
     record Stop() implements Cue {}
 

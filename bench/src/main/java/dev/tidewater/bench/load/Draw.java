@@ -16,8 +16,12 @@ interface Draw {
     int next(long micros, RandomGenerator random);
 
     static Draw of(LoadSpec spec, Ledger ledger) {
+return of(spec, spec.traffic(), ledger);
+}
+
+static Draw of(LoadSpec spec, Traffic traffic, Ledger ledger) {
         Even even = new Even(ledger.size(), (double) ledger.size() / spec.meters());
-        return switch (spec.traffic()) {
+        return switch (traffic) {
             case Traffic.Uniform() -> even;
             case Traffic.Zipf(double exponent) -> new Ranked(ledger, spec.meters(), exponent);
             case Traffic.Hot() -> new Shifting(spec, ledger, even);

@@ -16,7 +16,13 @@ record Feed(Pace pace, Source source) {
 
         /** Open loop: the schedule takes no notice of how the engine, or the sender, keeps up. */
         static Pace scheduled(long startMicros, LongToDoubleFunction eventsPerSecondAt) {
+            return scheduled(startMicros, eventsPerSecondAt, 1);
+        }
+
+        /** Open loop too, in groups of events that are due at one moment. */
+        static Pace scheduled(long startMicros, LongToDoubleFunction groupsPerSecondAt, int groupSize) {
             return new Pace() {
+                private long taken;
                 private double elapsedMicros;
 
                 @Override
@@ -25,7 +31,9 @@ record Feed(Pace pace, Source source) {
                     if (due > nowMicros) {
                         return NOT_YET;
                     }
-                    elapsedMicros += Timeline.MICROS_PER_SECOND / eventsPerSecondAt.applyAsDouble(due);
+                    if (++taken % groupSize == 0) {
+elapsedMicros += Timeline.MICROS_PER_SECOND / groupsPerSecondAt.applyAsDouble(due);
+}
                     return due;
                 }
             };

@@ -26,8 +26,8 @@ final class Lane {
     private static final Duration POLL = Duration.ofMillis(100);
 
     final Ledger ledger;
-    final Draw draw;
     final Sources sources;
+    volatile Draw draw;
 
     private final EventJson json;
     private final KafkaProducer<byte[], byte[]> producer;
@@ -40,7 +40,7 @@ final class Lane {
         this.ledger = ledger;
         this.draw = Draw.of(spec, ledger);
         RandomGenerator random = new SplittableRandom(Mix.mix(spec.seed(), partitions.getFirst()));
-        this.sources = new Sources(ledger.size(), draw, clock, random);
+        this.sources = new Sources(ledger.size(), spec.historySlots(), () -> draw, clock, random);
         this.json = new EventJson(spec.history());
         this.producer = kafka.producer(spec.linger());
         this.consumer = kafka.consumer(Kafka.partitions(partitions, Kafka.USAGE, Kafka.NOTICES));

@@ -42,6 +42,7 @@ public final class Load implements Workload {
     private final Housekeeping housekeeping;
     private final Optional<Cues> cues;
     private AtomicLong liveUntilMicros = new AtomicLong();
+    private AtomicLong surgesUntilMicros = new AtomicLong();
     private volatile long firstLiveMicros = Long.MAX_VALUE;
     private volatile boolean ended;
 
@@ -68,7 +69,7 @@ public final class Load implements Workload {
         badRecords = new BadRecords(spec, partitionCount, ledgers, kafka, findings);
         reads = keys.map(uri -> new HttpReads(uri, ledgers, credentials));
         if (spec.imported()) {
-            ledgers.forEach(ledger -> ledger.expectImported(spec.history().days()));
+            ledgers.forEach(ledger -> ledger.expectImported(spec.freshDays()));
         }
         housekeeping = new Housekeeping(
                 brokers, own, lanes, badRecords.rejects, spec.shard().leads());
@@ -104,11 +105,12 @@ public final class Load implements Workload {
     @Override
     public long sendHistory() {
         int days = spec.history().days();
+        int firstDay = spec.imported() ? spec.freshDays() : 0;
         int slotsEach = Math.clamp(spec.historySlots(), 1, History.DAY_SLOTS);
         int window = Math.min(MOST_HISTORY_WINDOW, HISTORY_WINDOW_SLOTS / slotsEach);
-        lanes.forEach(lane -> lane.add(new Feed(window(lane, window), lane.sources.history(days))));
+        lanes.forEach(lane -> lane.add(new Feed(window(lane, window), lane.sources.history(firstDay, spec.freshDays(), days))));
         return lanes.stream()
-                .mapToLong(lane -> (long) lane.ledger.size() * days)
+                .mapToLong(lane -> (long) lane.ledger.size() * (days - firstDay))
                 .sum();
     }
 
@@ -241,6 +243,12 @@ public final class Load implements Workload {
                         WallClock.micros(),
                         lane -> window(lane, events / spec.shard().count()));
             case Cue.Sweep sweep -> lanes.forEach(lane -> sweep(lane, sweep));
+            case Cue.Surges surges -> startSurges(surges);
+            case Cue.Redraw(String traffic) -> redraw(Traffic.parse(traffic));
+            case Cue.Calm _ -> {
+                stopSurges();
+                redraw(spec.traffic());
+            }
             case Cue.Stop _ -> stopLive();
             case Cue.End _ -> {
                 stopLive();
@@ -250,7 +258,28 @@ public final class Load implements Workload {
         }
     }
 
+    private void redraw(Traffic traffic) {
+        lanes.forEach(lane -> lane.draw = Draw.of(spec, traffic, lane.ledger));
+    }
+
+    private void startSurges(Cue.Surges cue) {
+        stopSurges();
+        AtomicLong until = new AtomicLong(Long.MAX_VALUE);
+        surgesUntilMicros = until;
+        for (Lane lane : lanes) {
+            double rate = cue.metersPerSecond() * lane.ledger.size() / spec.meters();
+            lane.add(new Feed(
+                    Feed.Pace.scheduled(cue.startMicros(), _ -> rate, cue.surge().events),
+                    lane.sources.surges(cue.surge(), at -> at < until.get())));
+        }
+    }
+
+    private void stopSurges() {
+        surgesUntilMicros.accumulateAndGet(WallClock.micros(), Math::min);
+    }
+
     private void stopLive() {
+        stopSurges();
         liveUntilMicros.accumulateAndGet(WallClock.micros(), Math::min);
         badRecords.sending(false);
     }

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * What a load is made of. All shards of a run must agree on the seed, the meters, the slots and the traffic.
  *
- * @param imported whether the job has the history already, so that none is sent
+ * @param imported whether the job has the history already, but for its aged days
+ * @param agedDays how many of the history's last days are sent to all meters a day at a time
  * @param lanes pairs of a sender and a receiver thread
  * @param linger how long the producer may wait to fill a batch; it counts as latency
  */
@@ -16,6 +17,7 @@ public record LoadSpec(
         int meters,
         int historySlots,
         boolean imported,
+int agedDays,
         Traffic traffic,
         Shard shard,
         int lanes,
@@ -26,8 +28,13 @@ public record LoadSpec(
         return List.of(
                 "seed=" + seed,
                 "meters=" + meters,
-                "slots=" + historySlots,
+                "slots=" + Math.min(historySlots, freshDays() * History.DAY_SLOTS),
                 "first-slot=" + history().firstSlot());
+    }
+
+    /** The days before the aged ones, which a meter gets all at once. */
+    int freshDays() {
+        return Math.max(0, history().days() - agedDays);
     }
 
     History history() {

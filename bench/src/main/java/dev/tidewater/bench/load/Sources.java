@@ -1,5 +1,7 @@
 package dev.tidewater.bench.load;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import dev.tidewater.bench.oracle.Event;
 import dev.tidewater.bench.oracle.History;
 import java.util.PrimitiveIterator;
@@ -14,27 +16,64 @@ final class Sources {
     private static final long DAY_MILLIS = History.DAY_SLOTS * History.SLOT_MILLIS;
 
     private final int meters;
-    private final Draw draw;
+    private final int historySlots;
+    private final Supplier<Draw> draw;
     private final MeterClock clock;
     private final RandomGenerator random;
 
-    Sources(int meters, Draw draw, MeterClock clock, RandomGenerator random) {
+    Sources(int meters, int historySlots, Supplier<Draw> draw, MeterClock clock, RandomGenerator random) {
         this.meters = meters;
+this.historySlots = historySlots;
         this.draw = draw;
         this.clock = clock;
         this.random = random;
     }
 
-    /** Each meter's whole history, one meter after another. */
-    Feed.Source history(int days) {
+    /** Days of the history: one meter after another up to {@code agedFrom}, and from there one day after another. */
+    Feed.Source history(int firstDay, int agedFrom, int days) {
+        int freshDays = agedFrom - firstDay;
+        long freshTurns = (long) meters * freshDays;
         PrimitiveIterator.OfLong turns =
-                LongStream.range(0, (long) meters * days).iterator();
+                LongStream.range(0, (long) meters * (days - firstDay)).iterator();
         return _ -> {
             if (!turns.hasNext()) {
                 return null;
             }
             long turn = turns.nextLong();
-            return new Feed.Addressed((int) (turn / days), new Event.HistoryDay((int) (turn % days)));
+            long index = turn < freshTurns ? turn / freshDays : turn % meters;
+            long day = firstDay + (turn < freshTurns ? turn % freshDays : turn / meters);
+            return new Feed.Addressed((int) index, new Event.HistoryDay((int) day));
+        };
+    }
+
+    /** One random meter's surge after another, for as long as {@code goesOnAt} holds for their scheduled time. */
+    Feed.Source surges(Surge surge, LongPredicate goesOnAt) {
+        int stepSlots = surge == Surge.PROFILES ? History.DAY_SLOTS : historySlots / (surge.events + 1);
+        int spanSlots = stepSlots * surge.events;
+        return new Feed.Source() {
+            private long sent;
+            private int index;
+            private long firstTs;
+
+            @Override
+            public Feed.@Nullable Addressed next(long micros) {
+                long place = sent++ % surge.events;
+                if (place == 0) {
+                    if (!goesOnAt.test(micros)) {
+                        return null;
+                    }
+                    index = random.nextInt(meters);
+                    int slotsAgo = random.nextInt(spanSlots, Math.max(spanSlots, historySlots) + 1);
+                    firstTs = clock.millisAt(micros) - slotsAgo * History.SLOT_MILLIS;
+                }
+                long ts = firstTs + place * stepSlots * History.SLOT_MILLIS;
+                Event event = switch (surge) {
+                    case BILL -> new Event.Bill(clock.millisAt(micros));
+                    case LATE_READINGS -> reading(ts);
+                    case PROFILES -> new Event.Profile(ts, random.ints(History.DAY_SLOTS, 0, 10).toArray());
+                };
+                return new Feed.Addressed(index, event);
+            }
         };
     }
 
@@ -46,11 +85,11 @@ final class Sources {
             }
             long ts = clock.millisAt(micros);
             Event event = random.nextInt(ONE_BILL_IN) == 0 ? new Event.Bill(ts) : reading(ts);
-            return new Feed.Addressed(draw.next(micros, random), event);
+            return new Feed.Addressed(draw.get().next(micros, random), event);
         };
     }
 
-    /** One bill, or one reading, for each of {@code count} meters spread evenly over the lane. */
+    /** One bill, or one reading, for a random meter in each of {@code count} equal parts of the lane. */
     Feed.Source sweep(int count, boolean bills) {
         PrimitiveIterator.OfLong turns = LongStream.range(0, count).iterator();
         return micros -> {
@@ -58,8 +97,9 @@ final class Sources {
                 return null;
             }
             long ts = clock.millisAt(micros);
-            return new Feed.Addressed(
-                    (int) (turns.nextLong() * meters / count), bills ? new Event.Bill(ts) : reading(ts));
+            long turn = turns.nextLong();
+            long index = random.nextLong(turn * meters / count, (turn + 1) * meters / count);
+            return new Feed.Addressed((int) index, bills ? new Event.Bill(ts) : reading(ts));
         };
     }
 

@@ -54,6 +54,7 @@ public final class Figures {
         List<Stretch> rescales = recording.stretches(Kind.RESCALE);
         recording.stretches(Kind.RESCALE, Kind.FAILOVER).forEach(stretch -> describe(stretch, steadyP99));
         addFaults(steady, steadyP99);
+        lines.addAll(BesideControl.lines(recording, steadyP99));
         if (!rescales.isEmpty()) {
             add("added p99", most(rescales, stretch -> recording.worstP99(stretch) - steadyP99), "ms", "");
         }

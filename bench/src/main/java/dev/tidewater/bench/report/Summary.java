@@ -1,5 +1,6 @@
 package dev.tidewater.bench.report;
 
+import dev.tidewater.bench.engine.Progress;
 import static dev.tidewater.bench.report.Words.format;
 
 import dev.tidewater.bench.report.Stretch.Kind;
@@ -27,7 +28,7 @@ public final class Summary {
             lines.add(row(rescale.name(), recording.worstP99(rescale))
                     + format(
                             " in its worst second; %s moved in %.1f s",
-                            Words.bytes(rescale.counters().getOrDefault("moved bytes", 0L)),
+                            Words.bytes(rescale.counters().getOrDefault(Progress.MOVED_BYTES, 0L)),
                             rescale.secondsToFinish()));
         }
         lines.add(format(

@@ -32,6 +32,8 @@ public final class Commands {
                         new QuarterHour(),
                         new BillingRun(),
                         new Aged(),
+new Moves(),
+new Moves.Small(),
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),
@@ -48,7 +50,8 @@ public final class Commands {
                 .setCommandName("tidewater")
                 .addSubcommand("bench", bench)
                 .addSubcommand(command(new Demo()))
-                .registerConverter(Duration.class, Commands::duration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+.registerConverter(Duration.class, Commands::duration)
                 .registerConverter(Traffic.class, Traffic::parse)
                 .registerConverter(Shard.class, Shard::parse)
                 .setParameterExceptionHandler((e, _) -> fail(e.getMessage() + "; see '"

@@ -41,7 +41,7 @@ final class LargeKey extends QueryScenario {
             arguments.add("banks=" + largeKeys().stream().map(String::valueOf).collect(Collectors.joining(",")));
         }
         var history = new JobChoice.Import("dev.tidewater.examples.balances.OpenAccounts", arguments);
-        return new JobChoice("balances", List.of(), List.of(), Optional.of(history));
+        return new JobChoice("balances", List.of(), List.of(), List.of(), Optional.of(history));
     }
 
     @Override

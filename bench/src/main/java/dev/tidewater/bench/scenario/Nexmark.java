@@ -37,7 +37,7 @@ abstract class Nexmark extends QueryScenario {
     JobChoice job() {
         List<String> parameters = new ArrayList<>(timing());
         parameters.add(parameter("lateness", AuctionSite.LATENESS));
-        return new JobChoice(command.name(), parameters, List.of("cache-bytes=" + cache), Optional.empty());
+        return new JobChoice(command.name(), List.of(), parameters, List.of("cache-bytes=" + cache), Optional.empty());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.tidewater.bench.scenario;
 
+import java.util.Objects;
+import picocli.CommandLine.Mixin;
+import java.nio.file.Files;
 import dev.tidewater.bench.check.MeterKeys;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.EngineSpec;
@@ -24,6 +27,9 @@ final class Options {
             "--meters",
             "--history",
             "--import",
+"--aged-days",
+"--jar",
+"--generator",
             "--traffic",
             "--settle",
             "--quarter-hour-at",
@@ -49,9 +55,24 @@ final class Options {
     // on for a large history. See journal/decisions/bulk-import.md.
     @Option(
             names = "--import",
+negatable = true,
+fallbackValue = "true",
             description =
                     "Import the history as a savepoint instead of sending it. With --url, the job must have started from one.")
     boolean importHistory;
+
+    @Option(
+            names = "--aged-days",
+            defaultValue = "0",
+            description = "So many of the history's last days are sent a day at a time, which spreads each meter over many files.")
+    int agedDays;
+
+    @Option(names = "--jar", paramLabel = "FILE", description = "Holds another implementation of the metering job; repeatable.")
+    List<Path> jars = new ArrayList<>();
+
+    @Option(names = "--generator", paramLabel = "CLASS", description = "With --jar and --import: the StateGenerator that writes its history.")
+    @Nullable
+    String generator;
 
     @Option(names = "--rate", defaultValue = "75000", description = "Events a second, in all shards together.")
     int rate;
@@ -176,10 +197,8 @@ final class Options {
     @Option(names = "--secure", description = "Use TLS between nodes, for HTTP, and for every client of Kafka.")
     boolean secure;
 
-    // Shows what one core does. Off by default, since a worker's compiler and collector then share that core. Turn it
-    // on for figures by the core. No gain was measured. No journal entry is about it.
-    @Option(names = "--pin", description = "Once the history is in, confine each worker to one core with taskset.")
-    boolean pin;
+    @Mixin
+    Handicaps handicaps;
 
     @Option(
             names = "--lanes",
@@ -228,9 +247,15 @@ final class Options {
     void validateMetering() {
         require(meters > 0 && meters <= MeterKeys.MOST_METERS, "--meters must be from 1 to " + MeterKeys.MOST_METERS);
         require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
+        require(agedDays >= 0, "--aged-days must not be negative");
+        jars.forEach(jar -> require(Files.isRegularFile(jar), "there is no jar at " + jar));
+        require(
+                jars.isEmpty() || !importHistory || generator != null,
+                "to import a history for --jar, name its --generator; or send the history, with --no-import");
     }
 
     void validate() {
+handicaps.validate();
         require(rate > 0 && (lanes == null || lanes > 0), "--rate and --lanes must be positive");
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
@@ -241,12 +266,18 @@ final class Options {
                 "--secure is for a Tidewater cluster and a Kafka that the bench starts");
     }
 
+    String generator() {
+        return Objects.requireNonNullElse(generator, "dev.tidewater.examples.metering.MadeUpHistory");
+    }
+
     LoadSpec load() {
         int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
-        return new LoadSpec(seed, meters, historySlots, importHistory, traffic, shard, laneCount, linger);
+        return new LoadSpec(seed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory) {
+        List<String> jvmOptions = new ArrayList<>(handicaps.workerJvmOptions(clusterDirectory));
+        jvmOptions.addAll(workerJvmOptions);
         return new EngineSpec(
                 home().resolve("tidewater"),
                 clusterDirectory,
@@ -257,7 +288,7 @@ final class Options {
                 Optional.ofNullable(url),
                 settings,
                 Optional.ofNullable(workerHeap),
-                workerJvmOptions,
+jvmOptions,
                 secure);
     }
 

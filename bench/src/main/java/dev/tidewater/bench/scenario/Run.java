@@ -1,5 +1,7 @@
 package dev.tidewater.bench.scenario;
 
+import dev.tidewater.bench.handicap.StolenTime;
+import dev.tidewater.bench.handicap.Cores;
 import static dev.tidewater.bench.check.Timeline.MICROS_PER_SECOND;
 import static dev.tidewater.bench.report.Words.format;
 
@@ -30,15 +32,19 @@ import java.util.stream.Stream;
  * one ended, so a command falls at the start of a one-second window and no event falls between two stretches.
  */
 final class Run {
+    private static final int NOTABLE_STOLEN_PERCENT = 5;
+
     private final Options options;
     private final Engine engine;
     private final Narrator narrator;
     private final Workload load;
     private final Optional<Relay> relay;
+    private final Optional<Cores> cores;
     private final Display display;
     private final Observer observer;
     private final List<Stretch> stretches = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
+    private final StolenTime stolenAtStart = StolenTime.soFar();
     private Map<String, List<Integer>> touched = Map.of();
     private long nextSecond;
 
@@ -55,6 +61,7 @@ final class Run {
         this.relay = options.relay
                 ? Optional.of(new Relay(load, options.shard, engine.bootstrap(), engine.credentials(), options.linger))
                 : Optional.empty();
+        this.cores = options.handicaps.pin && options.url == null ? Optional.of(new Cores()) : Optional.empty();
         this.display = new Display(load, this::second, options.progressInterval);
         this.observer = new Observer(engine, load, display, options.patience, options.shard.leads());
     }
@@ -97,14 +104,12 @@ final class Run {
                     "the imported history to be copied",
                     () -> progress().finished(),
                     () -> progress().bytesLeft());
-        } else {
+        }
+        if (!imported || options.agedDays > 0) {
             long profiles = load.sendHistory();
             display.expectHistory(profiles);
             announce(narrator.history(profiles));
             observer.await("the history's results", load::idle, () -> load.eventsDone() + load.answered());
-        }
-        if (options.pin) {
-            Processes.pinEach(engine.workerProcesses());
         }
         load.give(new Cue.Ready(options.shard.index()));
     }
@@ -112,12 +117,35 @@ final class Run {
     /** Waits until every shard's history is in, and the spares are warm. */
     void lead() throws InterruptedException {
         observer.await("the other shards' histories", () -> load.unreadyShards() == 0, load::unreadyShards);
+        awaitWarmSpares();
+        load.give(new Cue.StartClock(nextMicros()));
+    }
+
+    /** Replaces workers that a shrink released, until there are so many with the spares. */
+    void provideWorkers(int workers) throws InterruptedException {
+        if (engine.lacksWorkers(workers)) {
+            if (cores.isPresent()) {
+                cores.get().unpinSelf();
+            }
+            engine.provideWorkers(workers);
+            observer.look();
+            pin();
+        }
+    }
+
+    /** The next stretch begins soon after. */
+    void awaitWarmSpares() throws InterruptedException {
         if (engine.warmingUp() > 0) {
             announce(narrator.coldSpares());
             observer.await("the spares to warm up", () -> engine.warmingUp() == 0, () -> 0);
         }
         nextSecond = soon();
-        load.give(new Cue.StartClock(nextMicros()));
+    }
+
+    /** Waits until no event has been unanswered for more than a second or two. The next stretch begins soon after. */
+    void awaitNoBacklog() throws InterruptedException {
+        observer.await("the job to catch up", () -> load.hasAnswered(WallClock.second() - 2), () -> 0);
+        nextSecond = soon();
     }
 
     /** Takes the first shard's cues until its scenario is over. Only that shard knows when to lose patience. */
@@ -185,11 +213,11 @@ final class Run {
     }
 
     /** Causes a disturbance, and watches until some time after the engine has dealt with it. */
-    void disturb(String name, Kind kind, Step disturbance) throws InterruptedException {
-        disturb(name, name, kind, disturbance);
+    Stretch disturb(String name, Kind kind, Step disturbance) throws InterruptedException {
+        return disturb(name, name, kind, disturbance);
     }
 
-    private void disturb(String name, String heading, Kind kind, Step disturbance) throws InterruptedException {
+    private Stretch disturb(String name, String heading, Kind kind, Step disturbance) throws InterruptedException {
         observer.pauseUntil(nextMicros());
         announce(heading);
         Cost before = observer.cost();
@@ -204,7 +232,7 @@ final class Run {
         announce(narrator.landed(secondsToCarry, secondsToFinish));
         long until =
                 Math.max(nextSecond + options.window.toSeconds(), WallClock.second() + 1 + options.tail.toSeconds());
-        close(name, kind, until, secondsToCarry, secondsToFinish, before, counted);
+        return close(name, kind, until, secondsToCarry, secondsToFinish, before, counted);
     }
 
     /** Waits within a disturbance. */
@@ -226,6 +254,14 @@ final class Run {
                 .reduce(Recording.Second::plus)
                 .orElseThrow()
                 .millisAt(99);
+    }
+
+    /** The p99 of its worst second, likewise. */
+    double worstP99Millis(Stretch stretch) {
+        return seconds(stretch.fromSecond(), stretch.untilSecond())
+                .mapToDouble(second -> second.millisAt(99))
+                .max()
+                .orElseThrow();
     }
 
     void billAndDrain() throws InterruptedException {
@@ -251,6 +287,10 @@ final class Run {
         if (options.url != null && options.shard.leads()) {
             note("workers that were fenced or restarted, and joined again: " + rejoins);
         }
+        long stolenPercent = StolenTime.soFar().percentSince(stolenAtStart);
+        if (stolenPercent >= NOTABLE_STOLEN_PERCENT) {
+            note("caveat: the hypervisor withheld " + stolenPercent + "% of the processor time that this machine wanted");
+        }
         Answers answers = load.finish();
         long endSecond = WallClock.second();
         if (relay.isPresent()) {
@@ -259,6 +299,16 @@ final class Run {
         List<Recording.Second> seconds =
                 seconds(load.firstLiveSecond(), endSecond).toList();
         return new Recording(title, completed ? stretches : List.of(), seconds, answers, notes);
+    }
+
+    /** Gives each worker its core, if that was asked for. */
+    void pin() throws InterruptedException {
+        if (cores.isPresent()) {
+            List<ProcessHandle> others = Stream.concat(engine.brokerProcesses().stream(), engine.controllerProcesses().stream()).toList();
+            if (!cores.get().pin(engine.workerProcesses(), others)) {
+                note("caveat: there are too few cores for each worker to have one to itself");
+            }
+        }
     }
 
     private void awaitAnswers() throws InterruptedException {

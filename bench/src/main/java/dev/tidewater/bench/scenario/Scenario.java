@@ -49,9 +49,9 @@ abstract class Scenario implements Callable<Integer> {
 
     JobChoice job() {
         var history = new JobChoice.Import(
-                "dev.tidewater.examples.metering.MadeUpHistory", options.load().generatorArguments());
+                options.generator(), options.load().generatorArguments());
         return new JobChoice(
-                JobChoice.METERING, List.of(), List.of(), Optional.of(history).filter(_ -> options.importHistory));
+                JobChoice.METERING, options.jars, List.of(), List.of(), Optional.of(history).filter(_ -> options.importHistory));
     }
 
     /** For the title. */
@@ -62,6 +62,11 @@ abstract class Scenario implements Callable<Integer> {
 
     Workload connect(Engine engine) throws InterruptedException {
         return new Load(options.load(), engine.bootstrap(), engine.keys(), engine.credentials());
+    }
+
+    /** Whether {@link #play} calls {@link Run#pin} itself. */
+    boolean pinsAfterWarmUp() {
+        return false;
     }
 
     int startingWorkers() {
@@ -109,6 +114,9 @@ abstract class Scenario implements Callable<Integer> {
     private boolean perform(Run run) throws InterruptedException {
         try {
             run.loadHistory(job().history().isPresent());
+if (!pinsAfterWarmUp()) {
+run.pin();
+}
             if (options.shard.leads()) {
                 run.lead();
                 play(run);

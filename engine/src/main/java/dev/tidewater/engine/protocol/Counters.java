@@ -11,6 +11,7 @@ import java.util.List;
  * @param movedBytes state received in the background, from old owners or their twins
  * @param twinReads journal spans and pieces of runs read from Kafka or the store because no old owner could give them
  * @param late for each stage that has had any
+ * @param stoppingMisses the misses for which a whole range had to wait
  */
 public record Counters(
         @Field(1) long events,
@@ -25,8 +26,9 @@ public record Counters(
         @Field(10) long movedBytes,
         @Field(11) long twinReads,
         @Field(12) long cacheBytes,
-        @Field(13) List<Late> late) {
-    public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        @Field(13) List<Late> late,
+        @Field(value = 280, optional = true) long stoppingMisses) {
+    public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0);
 
     /** How many events a stage has sent to its topic for late ones. */
     public record Late(@Field(1) String stage, @Field(2) long events) {}

@@ -12,6 +12,7 @@ public final class TermCounters {
     public long snapshots;
     public long merges;
     public long misses;
+    public long stoppingMisses;
     public long firstTouchFetches;
     public long commitsBeforeLanding;
     public long movedBytes;
@@ -39,6 +40,7 @@ public final class TermCounters {
                 cacheBytes,
                 lateByStage.entrySet().stream()
                         .map(stage -> new Counters.Late(stage.getKey(), stage.getValue()))
-                        .toList());
+                        .toList(),
+stoppingMisses);
     }
 }

@@ -15,6 +15,7 @@ public record WorkerCounters(
         long commitsBeforeLanding,
         long movedBytes,
         long twinReads,
+long stoppingMisses,
         long cacheBytes,
         long lateEvents) {
     static WorkerCounters of(Counters counters) {
@@ -30,6 +31,7 @@ public record WorkerCounters(
                 counters.commitsBeforeLanding(),
                 counters.movedBytes(),
                 counters.twinReads(),
+counters.stoppingMisses(),
                 counters.cacheBytes(),
                 counters.late().stream().mapToLong(Counters.Late::events).sum());
     }

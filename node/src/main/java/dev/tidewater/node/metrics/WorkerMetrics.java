@@ -53,6 +53,7 @@ final class WorkerMetrics {
         sheet.counter("snapshots", "Snapshots written to the store.", counters.snapshots());
         sheet.counter("merges", "Merges of runs.", counters.merges());
         sheet.counter("cache_misses", "Times that a range waited for state that was not in memory.", counters.misses());
+        sheet.counter("stopping_misses", "Misses for which a whole range had to wait.", counters.stoppingMisses());
         sheet.counter("first_touch_fetches", "Pages that events asked an old owner for.", counters.firstTouchFetches());
         sheet.counter("moved_bytes", "State received in the background.", counters.movedBytes());
         sheet.counter(

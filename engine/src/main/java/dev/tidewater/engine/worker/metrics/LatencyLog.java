@@ -35,10 +35,10 @@ public final class LatencyLog {
     private final Loop loop;
     private final Sampler sampler;
     private final long[] longestNanos = new long[Stage.values().length];
-    private int missWaits;
     private long startNanos;
     private long eventsAtStart;
     private long missesAtStart;
+    private long stoppingMissesAtStart;
 
     public LatencyLog(TermContext facilities) {
         this.facilities = facilities;
@@ -52,7 +52,7 @@ public final class LatencyLog {
     }
 
     public void waited(Stage stage, long nanos) {
-        missWaits += stage == Stage.MISS ? 1 : 0;
+        facilities.tally().stoppingMisses += stage == Stage.MISS ? 1 : 0;
         longestNanos[stage.ordinal()] = Math.max(longestNanos[stage.ordinal()], nanos);
     }
 
@@ -66,13 +66,13 @@ public final class LatencyLog {
                     "{} events, {} misses of which {} held a range up, {} MiB cached, transfer at {} MiB/s; longest waits in ms: {}",
                     tally.events - eventsAtStart,
                     tally.misses - missesAtStart,
-                    missWaits,
+                    tally.stoppingMisses - stoppingMissesAtStart,
                     facilities.memory().usedBytes() >> 20,
                     facilities.pacer().recentBytesPerSecond() >> 20,
                     Arrays.stream(Stage.values()).map(this::describe).collect(Collectors.joining(", ")));
         }
         Arrays.fill(longestNanos, 0);
-        missWaits = 0;
+        stoppingMissesAtStart = tally.stoppingMisses;
         startNanos = loop.nanos();
         eventsAtStart = tally.events;
         missesAtStart = tally.misses;

@@ -1,0 +1,244 @@
+package dev.tidewater.bench.scenario;
+
+import static dev.tidewater.bench.report.Words.format;
+
+import dev.tidewater.bench.load.Cue;
+import dev.tidewater.bench.load.Surge;
+import dev.tidewater.bench.load.Traffic;
+import dev.tidewater.bench.report.BesideControl;
+import dev.tidewater.bench.report.Stretch;
+import dev.tidewater.bench.report.Stretch.Kind;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The hardest rescales, one after another on one job. A quarter hour begins in each of them, and in each control. */
+@Command(
+        name = "moves",
+        description = "Rescales under each hard kind of traffic, each beside the same traffic with no rescale.")
+class Moves extends Scenario {
+    private static final Duration REST = Duration.ofSeconds(2);
+
+    /** The orders of a chain, as parts of the way from the old size to the new. */
+    private static final double[] CHAIN = {1, 1.0 / 3, 2.0 / 3, 0};
+
+    enum Case {
+        PUBLIC,
+        HOT,
+        HERD,
+        BURSTS,
+        PROFILES,
+        ORDERS,
+        BILLS
+    }
+
+    enum Step {
+        CONTROL,
+        GROW,
+        SHRINK
+    }
+
+    @Option(
+            names = "--cases",
+            split = ",",
+            paramLabel = "CASE",
+            defaultValue = "public,hot,herd,bursts,profiles,orders,bills",
+            description = "The kinds of traffic, in order.")
+    List<Case> cases;
+
+    @Option(
+            names = "--steps",
+            split = ",",
+            paramLabel = "STEP",
+            defaultValue = "control,grow,shrink",
+            description = "What is measured in each case, in order. The control has the smaller number of workers.")
+    List<Step> steps;
+
+    @Option(names = "--rounds", defaultValue = "1", description = "How often to go through the cases.")
+    int rounds;
+
+    @Option(names = "--orders", defaultValue = "5", description = "Case orders: the length of each chain.")
+    int orders;
+
+    @Option(names = "--gap", defaultValue = "1500ms", description = "Case orders: the time between two.")
+    Duration gap;
+
+    @Option(names = "--herd", defaultValue = "1000", paramLabel = "N",
+            description = "Case herd: meters that report, for each 1,000 live events, until all have.")
+    double herd;
+
+    @Option(names = "--bursts", defaultValue = "10", paramLabel = "N",
+            description = "Case bursts: meters that send 28 old readings, for each 1,000 live events.")
+    double bursts;
+
+    @Option(names = "--profiles", defaultValue = "1", paramLabel = "N",
+            description = "Case profiles: meters that send an old week, for each 1,000 live events.")
+    double profiles;
+
+    @Option(names = "--bills", defaultValue = "50", paramLabel = "N",
+            description = "Case bills: bills for each 1,000 live events.")
+    double bills;
+
+    private int size;
+
+    @Override
+    Map<String, String> defaults() {
+        return Map.ofEntries(
+                Map.entry("--workers", "2"),
+                Map.entry("--peak", "3"),
+                Map.entry("--partitions", "6"),
+                Map.entry("--meters", "100000"),
+                Map.entry("--import", "true"),
+                Map.entry("--aged-days", "4"),
+                Map.entry("--rate", "20000"),
+                Map.entry("--worker-heap", "2g"),
+                Map.entry("--pin", "true"),
+                Map.entry("--round-trip", "2ms"),
+                Map.entry("--byte-cost", "16"),
+                Map.entry("--link", "30"));
+    }
+
+    @Override
+    void validate() {
+        super.validate();
+        Options.require(rounds > 0 && orders > 0, "--rounds and --orders must be positive");
+        Options.require(
+                herd > 0 && bursts > 0 && profiles > 0 && bills > 0,
+                "--herd, --bursts, --profiles and --bills must be positive");
+        Options.require(options.control.toSeconds() > 0, "--control must be at least 1s; --steps can leave it out");
+    }
+
+    /** So that the JVMs have idle cores to compile on, as those of a job that has run for a day have had. */
+    @Override
+    boolean pinsAfterWarmUp() {
+        return true;
+    }
+
+    @Override
+    int startingWorkers() {
+        return sizeBefore(steps.getFirst());
+    }
+
+    @Override
+    int neededSpares() {
+        return steps.contains(Step.GROW) ? options.peak - startingWorkers() : 0;
+    }
+
+    @Override
+    void play(Run run) throws InterruptedException {
+        size = startingWorkers();
+        run.load().give(new Cue.Live(run.nextMicros(), options.rate));
+        run.announce(run.narrator().warmUp());
+        run.watch("warm-up", Kind.WARM_UP, options.warmUp);
+run.pin();
+        catchUp(run);
+        run.steady(options.rate);
+        for (int round = 0; round < rounds; round++) {
+            for (Case traffic : cases) {
+                for (Step step : steps) {
+                    prepare(run, step);
+                    measure(run, traffic, step);
+                }
+            }
+        }
+    }
+
+    private int sizeBefore(Step step) {
+        return step == Step.SHRINK ? options.peak : options.workers;
+    }
+
+    private void prepare(Run run, Step step) throws InterruptedException {
+        if (size != sizeBefore(step)) {
+            size = sizeBefore(step);
+            provideWarmWorkers(run, size);
+            run.announce("Going to " + size + " workers, unmeasured");
+            run.resizeQuietly(size);
+            catchUp(run);
+        }
+        if (step == Step.GROW) {
+            provideWarmWorkers(run, options.peak);
+        }
+    }
+
+    private static void provideWarmWorkers(Run run, int workers) throws InterruptedException {
+        run.provideWorkers(workers);
+        run.awaitWarmSpares();
+        catchUp(run);
+    }
+
+    private void measure(Run run, Case traffic, Step step) throws InterruptedException {
+        String name = traffic.name().toLowerCase(Locale.ROOT);
+        begin(run, traffic);
+        Stretch stretch;
+        if (step == Step.CONTROL) {
+            run.announce(BesideControl.name(name, "no rescale"));
+            stretch = run.watch(BesideControl.name(name, size + " workers"), Kind.CONTROL, options.control);
+        } else {
+            int from = size;
+            size = step == Step.GROW ? options.peak : options.workers;
+            String move = format("%s %d → %d", step.name().toLowerCase(Locale.ROOT), from, size);
+            int length = traffic == Case.ORDERS ? orders : 1;
+            stretch = run.disturb(BesideControl.name(name, move), Kind.RESCALE, () -> order(run, from, length));
+        }
+        run.load().give(new Cue.Calm());
+        catchUp(run);
+        run.announce(format("%s: p99 was %.0f ms in its worst second", stretch.name(), run.worstP99Millis(stretch)));
+    }
+
+    private void begin(Run run, Case traffic) throws InterruptedException {
+        long start = run.nextMicros();
+        double thousands = options.rate / 1000.0;
+        run.expectFirstCommandAfter(Duration.ZERO);
+        switch (traffic) {
+            case PUBLIC, ORDERS -> {}
+            case HOT -> run.load().give(new Cue.Redraw(new Traffic.Hot().toString()));
+            case HERD -> {
+                long quarterHour = start + TimeUnit.MICROSECONDS.convert(options.quarterHourAt);
+                long millis = Math.round(1000.0 * options.meters / (herd * thousands));
+                run.load().give(new Cue.Sweep(options.meters, false, quarterHour, millis));
+            }
+            case BURSTS -> run.load().give(new Cue.Surges(Surge.LATE_READINGS, start, bursts * thousands));
+            case PROFILES -> run.load().give(new Cue.Surges(Surge.PROFILES, start, profiles * thousands));
+            case BILLS -> run.load().give(new Cue.Surges(Surge.BILL, start, bills * thousands));
+        }
+    }
+
+    /** Gives a chain of so many orders, the last of which is for the new size. */
+    private void order(Run run, int from, int length) throws InterruptedException {
+        for (int i = 0; i < length - 1; i++) {
+            int workers = (int) Math.round(from + CHAIN[i % CHAIN.length] * (size - from));
+            run.provideWorkers(workers);
+            run.engine().rescale(workers);
+            run.pause(gap);
+        }
+        run.provideWorkers(size);
+        run.engine().rescale(size);
+    }
+
+    /** One stretch's backlog must not count against the next. */
+    private static void catchUp(Run run) throws InterruptedException {
+        run.watch("rest", Kind.WARM_UP, REST);
+        run.awaitNoBacklog();
+    }
+
+    @Command(name = "moves-small", description = "The same on four cores: one shrink and its control.")
+    static final class Small extends Moves {
+        @Override
+        Map<String, String> defaults() {
+            Map<String, String> defaults = new HashMap<>(super.defaults());
+            defaults.putAll(Map.of("--cases", "bursts", "--steps", "shrink,control"));
+            defaults.putAll(Map.of("--meters", "8000", "--aged-days", "2", "--bill", "1000"));
+            defaults.putAll(Map.of("--rate", "3000", "--bursts", "30", "--worker-heap", "768m", "--link", "8"));
+// The load, the broker and the controller share one core.
+defaults.putAll(Map.of("--relay", "false", "--linger", "20ms"));
+            defaults.putAll(Map.of("--warm-up", "8s", "--steady", "5s", "--control", "10s"));
+            defaults.putAll(Map.of("--window", "10s", "--tail", "2s"));
+            return defaults;
+        }
+    }
+}
