@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * @param settings the engine's, likewise
  * @param history what to import before the job starts, if anything
  */
-public record JobChoice(String name, List<Path> jars, List<String> parameters, List<String> settings, Optional<Import> history) {
+public record JobChoice(
+        String name, List<Path> jars, List<String> parameters, List<String> settings, Optional<Import> history) {
     public static final String METERING = "metering";
 
     /** The class of a state generator, and its arguments as {@code name=value}. */
@@ -21,7 +22,9 @@ public record JobChoice(String name, List<Path> jars, List<String> parameters, L
 
     /** The options that say where its code is. */
     List<String> code() {
-        return jars.isEmpty() ? List.of("--job=" + name) : jars.stream().map(jar -> "--jar=" + jar).toList();
+        return jars.isEmpty()
+                ? List.of("--job=" + name)
+                : jars.stream().map(jar -> "--jar=" + jar).toList();
     }
 
     /** For {@code up}, a controller or a worker. */

@@ -3,9 +3,7 @@ package dev.tidewater.bench.engine;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** What the bench does to processes and their files. */
 public final class Processes {

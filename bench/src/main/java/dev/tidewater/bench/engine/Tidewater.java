@@ -102,9 +102,11 @@ final class Tidewater implements Engine {
     @Override
     public void provideWorkers(int workers) throws InterruptedException {
         if (spec.url().isEmpty()) {
-            Processes.run(command("up", "--workers=" + wantedWorkers, "--spares=" + Math.max(0, workers - wantedWorkers)));
+            Processes.run(
+                    command("up", "--workers=" + wantedWorkers, "--spares=" + Math.max(0, workers - wantedWorkers)));
         }
-        Awaiting.status(api(), workers + " workers to join", now -> now.everyone().size() >= workers);
+        Awaiting.status(
+                api(), workers + " workers to join", now -> now.everyone().size() >= workers);
     }
 
     @Override

@@ -36,12 +36,14 @@ public final class Cores {
         given.keySet().removeIf(worker -> !Processes.running(worker));
         for (ProcessHandle worker : workers) {
             if (Processes.running(worker) && !given.containsKey(worker)) {
-                int core = Collections.min(all, Comparator.comparingInt(it -> Collections.frequency(given.values(), it)));
+                int core =
+                        Collections.min(all, Comparator.comparingInt(it -> Collections.frequency(given.values(), it)));
                 given.put(worker, core);
                 confine(worker, List.of(core));
             }
         }
-        List<Integer> left = all.stream().filter(core -> !given.containsValue(core)).toList();
+        List<Integer> left =
+                all.stream().filter(core -> !given.containsValue(core)).toList();
         if (left.isEmpty()) {
             return false;
         }

@@ -10,7 +10,8 @@ public record StolenTime(long usedTicks, long stolenTicks) {
     public static StolenTime soFar() {
         try {
             // cpu user nice system idle iowait irq softirq steal
-            String[] ticks = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
+            String[] ticks =
+                    Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
             long used = Long.parseLong(ticks[1]) + Long.parseLong(ticks[2]) + Long.parseLong(ticks[3]);
             return new StolenTime(used, Long.parseLong(ticks[8]));
         } catch (IOException _) {

@@ -3,4 +3,3 @@
  * None of this is in the engine's own code.
  */
 package dev.tidewater.bench.handicap;
-

@@ -16,10 +16,10 @@ interface Draw {
     int next(long micros, RandomGenerator random);
 
     static Draw of(LoadSpec spec, Ledger ledger) {
-return of(spec, spec.traffic(), ledger);
-}
+        return of(spec, spec.traffic(), ledger);
+    }
 
-static Draw of(LoadSpec spec, Traffic traffic, Ledger ledger) {
+    static Draw of(LoadSpec spec, Traffic traffic, Ledger ledger) {
         Even even = new Even(ledger.size(), (double) ledger.size() / spec.meters());
         return switch (traffic) {
             case Traffic.Uniform() -> even;

@@ -32,8 +32,8 @@ record Feed(Pace pace, Source source) {
                         return NOT_YET;
                     }
                     if (++taken % groupSize == 0) {
-elapsedMicros += Timeline.MICROS_PER_SECOND / groupsPerSecondAt.applyAsDouble(due);
-}
+                        elapsedMicros += Timeline.MICROS_PER_SECOND / groupsPerSecondAt.applyAsDouble(due);
+                    }
                     return due;
                 }
             };

@@ -108,7 +108,8 @@ public final class Load implements Workload {
         int firstDay = spec.imported() ? spec.freshDays() : 0;
         int slotsEach = Math.clamp(spec.historySlots(), 1, History.DAY_SLOTS);
         int window = Math.min(MOST_HISTORY_WINDOW, HISTORY_WINDOW_SLOTS / slotsEach);
-        lanes.forEach(lane -> lane.add(new Feed(window(lane, window), lane.sources.history(firstDay, spec.freshDays(), days))));
+        lanes.forEach(lane ->
+                lane.add(new Feed(window(lane, window), lane.sources.history(firstDay, spec.freshDays(), days))));
         return lanes.stream()
                 .mapToLong(lane -> (long) lane.ledger.size() * (days - firstDay))
                 .sum();

@@ -17,7 +17,7 @@ public record LoadSpec(
         int meters,
         int historySlots,
         boolean imported,
-int agedDays,
+        int agedDays,
         Traffic traffic,
         Shard shard,
         int lanes,

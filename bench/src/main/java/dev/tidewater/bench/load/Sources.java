@@ -1,13 +1,13 @@
 package dev.tidewater.bench.load;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import dev.tidewater.bench.oracle.Event;
 import dev.tidewater.bench.oracle.History;
 import java.util.PrimitiveIterator;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The kinds of event stream that the metering job's load is made of, for one lane. */
 final class Sources {
@@ -23,7 +23,7 @@ final class Sources {
 
     Sources(int meters, int historySlots, Supplier<Draw> draw, MeterClock clock, RandomGenerator random) {
         this.meters = meters;
-this.historySlots = historySlots;
+        this.historySlots = historySlots;
         this.draw = draw;
         this.clock = clock;
         this.random = random;
@@ -70,7 +70,9 @@ this.historySlots = historySlots;
                 Event event = switch (surge) {
                     case BILL -> new Event.Bill(clock.millisAt(micros));
                     case LATE_READINGS -> reading(ts);
-                    case PROFILES -> new Event.Profile(ts, random.ints(History.DAY_SLOTS, 0, 10).toArray());
+                    case PROFILES ->
+                        new Event.Profile(
+                                ts, random.ints(History.DAY_SLOTS, 0, 10).toArray());
                 };
                 return new Feed.Addressed(index, event);
             }

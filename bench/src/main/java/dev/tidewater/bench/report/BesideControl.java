@@ -32,7 +32,17 @@ public final class BesideControl {
         }
         List<String> lines = new ArrayList<>();
         lines.add("added p99 in ms, beside the same traffic with no rescale; medians, but for the worst run:");
-        lines.add(format(ROW, "", "runs", "added", "worst", "over control", "carried, s", "done, s", "moved", "stopping misses"));
+        lines.add(format(
+                ROW,
+                "",
+                "runs",
+                "added",
+                "worst",
+                "over control",
+                "carried, s",
+                "done, s",
+                "moved",
+                "stopping misses"));
         rows.values().forEach(runs -> lines.add(row(recording, runs, steadyP99)));
         return lines;
     }

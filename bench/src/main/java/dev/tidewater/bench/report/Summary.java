@@ -1,8 +1,8 @@
 package dev.tidewater.bench.report;
 
-import dev.tidewater.bench.engine.Progress;
 import static dev.tidewater.bench.report.Words.format;
 
+import dev.tidewater.bench.engine.Progress;
 import dev.tidewater.bench.report.Stretch.Kind;
 import java.util.ArrayList;
 import java.util.List;

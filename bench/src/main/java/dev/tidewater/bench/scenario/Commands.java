@@ -32,8 +32,8 @@ public final class Commands {
                         new QuarterHour(),
                         new BillingRun(),
                         new Aged(),
-new Moves(),
-new Moves.Small(),
+                        new Moves(),
+                        new Moves.Small(),
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),
@@ -51,7 +51,7 @@ new Moves.Small(),
                 .addSubcommand("bench", bench)
                 .addSubcommand(command(new Demo()))
                 .setCaseInsensitiveEnumValuesAllowed(true)
-.registerConverter(Duration.class, Commands::duration)
+                .registerConverter(Duration.class, Commands::duration)
                 .registerConverter(Traffic.class, Traffic::parse)
                 .registerConverter(Shard.class, Shard::parse)
                 .setParameterExceptionHandler((e, _) -> fail(e.getMessage() + "; see '"

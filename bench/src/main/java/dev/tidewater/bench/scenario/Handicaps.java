@@ -20,7 +20,11 @@ final class Handicaps {
             description = "Before anything is measured, confine each worker to one core with taskset.")
     boolean pin;
 
-    @Option(names = "--round-trip", paramLabel = "TIME", defaultValue = "0ms", description = "Added between any two workers.")
+    @Option(
+            names = "--round-trip",
+            paramLabel = "TIME",
+            defaultValue = "0ms",
+            description = "Added between any two workers.")
     Duration roundTrip;
 
     @Option(
@@ -51,6 +55,7 @@ final class Handicaps {
     }
 
     void validate() {
-        Options.require(byteCostNanos >= 0 && linkMegabytesPerSecond >= 0, "--byte-cost and --link must not be negative");
+        Options.require(
+                byteCostNanos >= 0 && linkMegabytesPerSecond >= 0, "--byte-cost and --link must not be negative");
     }
 }

@@ -68,19 +68,31 @@ class Moves extends Scenario {
     @Option(names = "--gap", defaultValue = "1500ms", description = "Case orders: the time between two.")
     Duration gap;
 
-    @Option(names = "--herd", defaultValue = "1000", paramLabel = "N",
+    @Option(
+            names = "--herd",
+            defaultValue = "1000",
+            paramLabel = "N",
             description = "Case herd: meters that report, for each 1,000 live events, until all have.")
     double herd;
 
-    @Option(names = "--bursts", defaultValue = "10", paramLabel = "N",
+    @Option(
+            names = "--bursts",
+            defaultValue = "10",
+            paramLabel = "N",
             description = "Case bursts: meters that send 28 old readings, for each 1,000 live events.")
     double bursts;
 
-    @Option(names = "--profiles", defaultValue = "1", paramLabel = "N",
+    @Option(
+            names = "--profiles",
+            defaultValue = "1",
+            paramLabel = "N",
             description = "Case profiles: meters that send an old week, for each 1,000 live events.")
     double profiles;
 
-    @Option(names = "--bills", defaultValue = "50", paramLabel = "N",
+    @Option(
+            names = "--bills",
+            defaultValue = "50",
+            paramLabel = "N",
             description = "Case bills: bills for each 1,000 live events.")
     double bills;
 
@@ -135,7 +147,7 @@ class Moves extends Scenario {
         run.load().give(new Cue.Live(run.nextMicros(), options.rate));
         run.announce(run.narrator().warmUp());
         run.watch("warm-up", Kind.WARM_UP, options.warmUp);
-run.pin();
+        run.pin();
         catchUp(run);
         run.steady(options.rate);
         for (int round = 0; round < rounds; round++) {
@@ -232,10 +244,10 @@ run.pin();
         Map<String, String> defaults() {
             Map<String, String> defaults = new HashMap<>(super.defaults());
             defaults.putAll(Map.of("--cases", "bursts", "--steps", "shrink,control"));
-            defaults.putAll(Map.of("--meters", "8000", "--aged-days", "2", "--bill", "1000"));
-            defaults.putAll(Map.of("--rate", "3000", "--bursts", "30", "--worker-heap", "768m", "--link", "8"));
-// The load, the broker and the controller share one core.
-defaults.putAll(Map.of("--relay", "false", "--linger", "20ms"));
+            defaults.putAll(Map.of("--meters", "4000", "--aged-days", "1", "--bill", "400"));
+            defaults.putAll(Map.of("--rate", "1500", "--bursts", "60", "--worker-heap", "512m", "--link", "5"));
+            // The load, the broker and the controller share one core.
+            defaults.putAll(Map.of("--relay", "false", "--linger", "20ms"));
             defaults.putAll(Map.of("--warm-up", "8s", "--steady", "5s", "--control", "10s"));
             defaults.putAll(Map.of("--window", "10s", "--tail", "2s"));
             return defaults;

@@ -1,8 +1,5 @@
 package dev.tidewater.bench.scenario;
 
-import java.util.Objects;
-import picocli.CommandLine.Mixin;
-import java.nio.file.Files;
 import dev.tidewater.bench.check.MeterKeys;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.EngineSpec;
@@ -12,13 +9,16 @@ import dev.tidewater.bench.load.Shard;
 import dev.tidewater.bench.load.Traffic;
 import dev.tidewater.bench.oracle.History;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that every scenario takes. The defaults here are those of "one machine, every day". */
@@ -27,9 +27,9 @@ final class Options {
             "--meters",
             "--history",
             "--import",
-"--aged-days",
-"--jar",
-"--generator",
+            "--aged-days",
+            "--jar",
+            "--generator",
             "--traffic",
             "--settle",
             "--quarter-hour-at",
@@ -55,8 +55,8 @@ final class Options {
     // on for a large history. See journal/decisions/bulk-import.md.
     @Option(
             names = "--import",
-negatable = true,
-fallbackValue = "true",
+            negatable = true,
+            fallbackValue = "true",
             description =
                     "Import the history as a savepoint instead of sending it. With --url, the job must have started from one.")
     boolean importHistory;
@@ -64,13 +64,20 @@ fallbackValue = "true",
     @Option(
             names = "--aged-days",
             defaultValue = "0",
-            description = "So many of the history's last days are sent a day at a time, which spreads each meter over many files.")
+            description =
+                    "So many of the history's last days are sent a day at a time, which spreads each meter over many files.")
     int agedDays;
 
-    @Option(names = "--jar", paramLabel = "FILE", description = "Holds another implementation of the metering job; repeatable.")
+    @Option(
+            names = "--jar",
+            paramLabel = "FILE",
+            description = "Holds another implementation of the metering job; repeatable.")
     List<Path> jars = new ArrayList<>();
 
-    @Option(names = "--generator", paramLabel = "CLASS", description = "With --jar and --import: the StateGenerator that writes its history.")
+    @Option(
+            names = "--generator",
+            paramLabel = "CLASS",
+            description = "With --jar and --import: the StateGenerator that writes its history.")
     @Nullable
     String generator;
 
@@ -255,7 +262,7 @@ fallbackValue = "true",
     }
 
     void validate() {
-handicaps.validate();
+        handicaps.validate();
         require(rate > 0 && (lanes == null || lanes > 0), "--rate and --lanes must be positive");
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
@@ -288,7 +295,7 @@ handicaps.validate();
                 Optional.ofNullable(url),
                 settings,
                 Optional.ofNullable(workerHeap),
-jvmOptions,
+                jvmOptions,
                 secure);
     }
 

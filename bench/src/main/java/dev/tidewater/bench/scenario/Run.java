@@ -1,14 +1,13 @@
 package dev.tidewater.bench.scenario;
 
-import dev.tidewater.bench.handicap.StolenTime;
-import dev.tidewater.bench.handicap.Cores;
 import static dev.tidewater.bench.check.Timeline.MICROS_PER_SECOND;
 import static dev.tidewater.bench.report.Words.format;
 
 import dev.tidewater.bench.check.Answers;
 import dev.tidewater.bench.engine.Engine;
-import dev.tidewater.bench.engine.Processes;
 import dev.tidewater.bench.engine.Progress;
+import dev.tidewater.bench.handicap.Cores;
+import dev.tidewater.bench.handicap.StolenTime;
 import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.load.Relay;
 import dev.tidewater.bench.load.WallClock;
@@ -289,7 +288,8 @@ final class Run {
         }
         long stolenPercent = StolenTime.soFar().percentSince(stolenAtStart);
         if (stolenPercent >= NOTABLE_STOLEN_PERCENT) {
-            note("caveat: the hypervisor withheld " + stolenPercent + "% of the processor time that this machine wanted");
+            note("caveat: the hypervisor withheld " + stolenPercent
+                    + "% of the processor time that this machine wanted");
         }
         Answers answers = load.finish();
         long endSecond = WallClock.second();
@@ -304,7 +304,9 @@ final class Run {
     /** Gives each worker its core, if that was asked for. */
     void pin() throws InterruptedException {
         if (cores.isPresent()) {
-            List<ProcessHandle> others = Stream.concat(engine.brokerProcesses().stream(), engine.controllerProcesses().stream()).toList();
+            List<ProcessHandle> others = Stream.concat(
+                            engine.brokerProcesses().stream(), engine.controllerProcesses().stream())
+                    .toList();
             if (!cores.get().pin(engine.workerProcesses(), others)) {
                 note("caveat: there are too few cores for each worker to have one to itself");
             }

@@ -48,10 +48,13 @@ abstract class Scenario implements Callable<Integer> {
     }
 
     JobChoice job() {
-        var history = new JobChoice.Import(
-                options.generator(), options.load().generatorArguments());
+        var history = new JobChoice.Import(options.generator(), options.load().generatorArguments());
         return new JobChoice(
-                JobChoice.METERING, options.jars, List.of(), List.of(), Optional.of(history).filter(_ -> options.importHistory));
+                JobChoice.METERING,
+                options.jars,
+                List.of(),
+                List.of(),
+                Optional.of(history).filter(_ -> options.importHistory));
     }
 
     /** For the title. */
@@ -114,9 +117,9 @@ abstract class Scenario implements Callable<Integer> {
     private boolean perform(Run run) throws InterruptedException {
         try {
             run.loadHistory(job().history().isPresent());
-if (!pinsAfterWarmUp()) {
-run.pin();
-}
+            if (!pinsAfterWarmUp()) {
+                run.pin();
+            }
             if (options.shard.leads()) {
                 run.lead();
                 play(run);

@@ -41,6 +41,6 @@ public final class TermCounters {
                 lateByStage.entrySet().stream()
                         .map(stage -> new Counters.Late(stage.getKey(), stage.getValue()))
                         .toList(),
-stoppingMisses);
+                stoppingMisses);
     }
 }

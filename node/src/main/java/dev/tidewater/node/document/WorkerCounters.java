@@ -15,7 +15,7 @@ public record WorkerCounters(
         long commitsBeforeLanding,
         long movedBytes,
         long twinReads,
-long stoppingMisses,
+        long stoppingMisses,
         long cacheBytes,
         long lateEvents) {
     static WorkerCounters of(Counters counters) {
@@ -31,7 +31,7 @@ long stoppingMisses,
                 counters.commitsBeforeLanding(),
                 counters.movedBytes(),
                 counters.twinReads(),
-counters.stoppingMisses(),
+                counters.stoppingMisses(),
                 counters.cacheBytes(),
                 counters.late().stream().mapToLong(Counters.Late::events).sum());
     }
