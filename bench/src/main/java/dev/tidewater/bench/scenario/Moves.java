@@ -223,13 +223,10 @@ class Moves extends Scenario {
     /** Gives a chain of so many orders, the last of which is for the new size. */
     private void order(Run run, int from, int length) throws InterruptedException {
         for (int i = 0; i < length - 1; i++) {
-            int workers = (int) Math.round(from + CHAIN[i % CHAIN.length] * (size - from));
-            run.provideWorkers(workers);
-            run.engine().rescale(workers);
+            run.order((int) Math.round(from + CHAIN[i % CHAIN.length] * (size - from)));
             run.pause(gap);
         }
-        run.provideWorkers(size);
-        run.engine().rescale(size);
+        run.order(size);
     }
 
     /** One stretch's backlog must not count against the next. */

@@ -46,6 +46,7 @@ final class Run {
     private final StolenTime stolenAtStart = StolenTime.soFar();
     private Map<String, List<Integer>> touched = Map.of();
     private long nextSecond;
+    private long lastOrderMicros;
 
     /** Something that is done to the engine. */
     interface Step {
@@ -224,7 +225,7 @@ final class Run {
         long startMicros = WallClock.micros();
         disturbance.take();
         observer.await("the workers to carry their shares", () -> progress().carrying(), () -> 0);
-        double secondsToCarry = (WallClock.micros() - startMicros) / 1e6;
+        double secondsToCarry = (WallClock.micros() - Math.max(startMicros, lastOrderMicros)) / 1e6;
         observer.await(
                 "the move to end", () -> progress().finished(), () -> progress().bytesLeft());
         double secondsToFinish = (WallClock.micros() - startMicros) / 1e6;
@@ -232,6 +233,13 @@ final class Run {
         long until =
                 Math.max(nextSecond + options.window.toSeconds(), WallClock.second() + 1 + options.tail.toSeconds());
         return close(name, kind, until, secondsToCarry, secondsToFinish, before, counted);
+    }
+
+    /** Gives an order within a disturbance. The time until shares are carried counts from the last one. */
+    void order(int workers) throws InterruptedException {
+        provideWorkers(workers);
+        lastOrderMicros = WallClock.micros();
+        engine.rescale(workers);
     }
 
     /** Waits within a disturbance. */
