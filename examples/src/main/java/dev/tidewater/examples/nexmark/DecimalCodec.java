@@ -3,6 +3,7 @@ package dev.tidewater.examples.nexmark;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import java.util.Map;
 
 /** A number as its digits, which any tool can write and show. */
 public final class DecimalCodec implements Codec<Long> {
@@ -22,5 +23,10 @@ public final class DecimalCodec implements Codec<Long> {
         } catch (NumberFormatException e) {
             throw new BadRecordException("its key is not a number");
         }
+    }
+
+    @Override
+    public Map<String, Long> examples() {
+        return Map.of("id", 1_234_567_890_123L);
     }
 }

@@ -199,7 +199,8 @@ public final class Node {
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs(),
-                config.loaded().choice().inheritance().recoveredJob());
+                config.loaded().choice().inheritance().recoveredJob(),
+                config.loaded().choice().inheritance().topicsWithOldRows().orElse(List.of()));
         TcpNetwork network = bindNetwork();
         KafkaLog log = Services.openLog(config, loop);
         replicas.ifPresent(log::acceptReplicas);
@@ -234,6 +235,7 @@ public final class Node {
                 .map(id -> new Origin(
                         new SavepointId(id),
                         config.loaded().code().schema(),
+                        config.loaded().build(),
                         inheritance.freshInput(),
                         inheritance.sameInput().orElse(false),
                         inheritance.skipLostInput(),
