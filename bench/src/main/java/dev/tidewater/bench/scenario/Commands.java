@@ -32,6 +32,8 @@ public final class Commands {
                         new QuarterHour(),
                         new BillingRun(),
                         new Aged(),
+                        new Moves(),
+                        new Moves.Small(),
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),
@@ -48,6 +50,7 @@ public final class Commands {
                 .setCommandName("tidewater")
                 .addSubcommand("bench", bench)
                 .addSubcommand(command(new Demo()))
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Commands::duration)
                 .registerConverter(Traffic.class, Traffic::parse)
                 .registerConverter(Shard.class, Shard::parse)
