@@ -75,8 +75,8 @@ public final class AvroCodec<T> implements Codec<T> {
 
     /** The framing of schema registries: a zero byte and a schema's id. No registry is asked, so name the ids here. */
     public AvroCodec<T> registered(int id, Map<Integer, Schema> others) {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, idHeader(id), sortsMaps, acceptsLosses);
-        others.forEach((otherId, other) -> codec.accept(idHeader(otherId), other));
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, RegistryFraming.headerOf(id), sortsMaps, acceptsLosses);
+        others.forEach((otherId, other) -> codec.accept(RegistryFraming.headerOf(otherId), other));
         return codec;
     }
 
@@ -169,7 +169,7 @@ public final class AvroCodec<T> implements Codec<T> {
         int headerEnd = offset + Math.min(length, header.length);
         Version<T> version = versions.get(ByteBuffer.wrap(bytes, offset, headerEnd - offset));
         if (version == null) {
-            throw bad("its header " + HexFormat.of().formatHex(bytes, offset, headerEnd) + " names no known schema");
+            throw RegistryFraming.refusalOf(bytes, offset, length, versions.keySet());
         }
         int bodyLength = length - header.length;
         try {
@@ -248,9 +248,5 @@ public final class AvroCodec<T> implements Codec<T> {
                 .put(new byte[] {(byte) 0xC3, 1})
                 .putLong(SchemaNormalization.parsingFingerprint64(schema))
                 .array();
-    }
-
-    private static byte[] idHeader(int id) {
-        return ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 0).putInt(id).array();
     }
 }

@@ -1,8 +1,42 @@
 package dev.tidewater.codecs;
 
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.UnknownSchemaException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+
 /** A schema registry's clients put a zero byte and a schema's id before each value. */
 final class RegistryFraming {
+    static final int HEADER_BYTES = 1 + Integer.BYTES;
+
     private RegistryFraming() {}
+
+    static byte[] headerOf(int id) {
+        return ByteBuffer.allocate(HEADER_BYTES).put((byte) 0).putInt(id).array();
+    }
+
+    /**
+     * What to throw for bytes that begin with none of the known headers, which are all of one framing. They may be of a new schema, unless
+     * they are too short, have another first byte, or have an id that no registry gives out.
+     */
+    static BadRecordException refusalOf(byte[] bytes, int offset, int length, Set<ByteBuffer> knownHeaders) {
+        List<byte[]> known = knownHeaders.stream()
+                .map(ByteBuffer::array)
+                .sorted(Arrays::compareUnsigned)
+                .toList();
+        byte[] usual = known.get(0);
+        byte[] header = Arrays.copyOfRange(bytes, offset, offset + Math.min(length, usual.length));
+        boolean mayBeNew = header.length == usual.length
+                && header[0] == usual[0]
+                && (header.length != HEADER_BYTES || ByteBuffer.wrap(header).getInt(1) > 0);
+        return mayBeNew
+                ? new UnknownSchemaException(header, known)
+                : new BadRecordException("it begins with the bytes '"
+                        + HexFormat.of().formatHex(header) + "', which cannot name a schema");
+    }
 
     /** What to add to the complaint about bytes that a bare codec could not read. */
     static String hintFor(byte[] bytes, int offset, int length) {
