@@ -7,15 +7,21 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +81,40 @@ class DryCallsTest {
 
         assertThat(job.take(SEEN))
                 .containsExactly(Map.entry("at 10", 0L), Map.entry("at 20", 9L), Map.entry("at 30", 19L));
+    }
+
+    @Test
+    void aCallThatIsUnwoundForTheWatermarkHasEachEffectOnceAndAsksItsServiceOnce() {
+        List<Long> requests = new ArrayList<>();
+        AtomicInteger unwound = new AtomicInteger();
+        ValueSpec<Long> count = new ValueSpec<>("count", Codecs.LONG);
+        Service<Long, Long> echo = Service.of("echo", request -> {
+            requests.add(request);
+            return request;
+        });
+        JobHarness job = JobHarness.start(() -> stage().keeping(count)
+                .writing(SEEN)
+                .onTimer((_, timer, context) -> context.emit(SEEN, "timer", timer.atMillis()))
+                .process((_, millis, context) -> {
+                    context.state(count).set(context.state(count).orElse(0L) + 1);
+                    context.emit(SEEN, "event", context.call(echo, millis));
+                    if (millis == 30) {
+                        context.timers().set(Timer.inEventTime(100 + unwound.get()));
+                        unwound.incrementAndGet();
+                        context.emit(SEEN, "watermark", context.timers().watermarkMillis());
+                        unwound.decrementAndGet();
+                    }
+                }));
+
+        job.atOnce(() -> in(job).send("ann", 10L).send("ann", 20L).send("ann", 30L));
+        in(job).send("ann", 200L);
+
+        assertThat(unwound).hasValue(1);
+        assertThat(requests).containsExactly(10L, 20L, 30L, 200L);
+        assertThat(job.state("in", "ann", count)).isEqualTo(4);
+        assertThat(job.take(SEEN))
+                .map(Object::toString)
+                .containsExactly("event=10", "event=20", "event=30", "watermark=19", "event=200", "timer=101");
     }
 
     private static Stage.Builder<String, Long> stage() {
