@@ -264,6 +264,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/reject-schema:
+    post:
+      operationId: rejectSchema
+      summary: Sends the records of a schema that the job does not know to the dead letters.
+      description: >-
+        Give exactly one of ids, all_except and lift. The verdict lasts until it is lifted, or until the job can read such a record.
+        It is refused if the stage has no dead-letter topic.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RejectSchema"}
+            example: {stage: orders, ids: "9", confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/resume-output:
     post:
       operationId: resumeOutput

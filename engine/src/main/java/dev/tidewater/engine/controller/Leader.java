@@ -24,6 +24,7 @@ import dev.tidewater.engine.controller.remedies.JournalReplacer;
 import dev.tidewater.engine.controller.remedies.LostTails;
 import dev.tidewater.engine.controller.remedies.Remedies;
 import dev.tidewater.engine.controller.remedies.RepeatedResults;
+import dev.tidewater.engine.controller.remedies.SchemaRejecter;
 import dev.tidewater.engine.controller.remedies.StoreAcceptor;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.status.StatusBuilder;
@@ -133,6 +134,7 @@ final class Leader implements RpcEndpoint.Handler {
                 lostTails,
                 repeats,
                 journalReplacer,
+                new SchemaRejecter(context, roster, copies),
                 levels);
         TableWaits tableWaits = new TableWaits(context, roster);
         this.overview = new StatusBuilder(

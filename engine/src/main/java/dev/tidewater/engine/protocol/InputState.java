@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 
@@ -17,6 +18,7 @@ import java.util.List;
  *     removed before there was never the job's to count
  * @param awaits the stages, senders first, that must catch up before this one may process anything. There are none once they have
  * @param lateEnds for a topic between stages, the offsets before which an operator has said to drop the bad records that are late
+ * @param verdicts on schemas that the job does not know
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -25,9 +27,10 @@ public record InputState(
         @Field(4) List<Reset> resets,
         @Field(5) List<Position> backlogEnds,
         @Field(47) List<Integer> awaits,
-        @Field(162) List<Position> lateEnds) {
+        @Field(162) List<Position> lateEnds,
+        @Field(250) List<SchemaVerdict> verdicts) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
-        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of());
+        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of(), List.of());
     }
 
     /** An offset in one partition. */
@@ -72,19 +75,25 @@ public record InputState(
     }
 
     public InputState withUnread(List<Position> positions) {
-        return new InputState(topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds);
+        return new InputState(
+                topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds, verdicts);
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
-        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds);
+        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds, verdicts);
     }
 
     public InputState withAwaits(List<Integer> stages) {
-        return new InputState(topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds);
+        return new InputState(topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds, verdicts);
     }
 
     public InputState withLateEnds(List<Position> positions) {
-        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions));
+        return new InputState(
+                topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions), verdicts);
+    }
+
+    public InputState withVerdicts(List<SchemaVerdict> all) {
+        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, List.copyOf(all));
     }
 
     public boolean dropsLateAt(int partition, long offset) {

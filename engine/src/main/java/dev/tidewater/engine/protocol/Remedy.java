@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.storage.schema.SchemaSelector;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -81,6 +82,14 @@ public sealed interface Remedy {
      */
     @Case(220)
     record RaiseFeatureLevel(@Field(1) Optional<Integer> level) implements Remedy {}
+
+    /** Sends records of schemas that a stage's codecs do not know to its dead letters. */
+    @Case(250)
+    record RejectSchema(@Field(1) String stage, @Field(2) SchemaSelector selector) implements Remedy {}
+
+    /** Ends every {@link RejectSchema} of a stage. */
+    @Case(251)
+    record LiftVerdicts(@Field(1) String stage) implements Remedy {}
 
     /** Has the job spread its keys over all the partitions of an output that has gained some. */
     @Case(40)

@@ -56,4 +56,5 @@ public record Report(
         @Field(91) List<Partition> unreachedInputs,
         @Field(95) List<LateCopy.Repeat> repeats,
         @Field(160) List<LateCopy> lateCopies,
-        @Field(150) List<UnreadTime> unreadTimes) {}
+        @Field(150) List<UnreadTime> unreadTimes,
+        @Field(250) List<VerdictReport> verdicts) {}

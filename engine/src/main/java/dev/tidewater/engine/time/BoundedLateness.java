@@ -14,7 +14,15 @@ import java.util.concurrent.TimeUnit;
 public final class BoundedLateness implements WatermarkRule {
     /** Gives a record's event time, or {@link #NONE}. */
     public interface Timestamps {
+        /** Says that a record's time cannot be read until the job knows its schema. */
+        long NOT_YET = NONE + 1;
+
         long of(Records records, int index);
+
+        /** Why the last record's time could not be read yet. */
+        default Optional<Problem> problem() {
+            return Optional.empty();
+        }
 
         /** Whether a record gives no time, by the leader's decision or an operator's. */
         default boolean isWithheld(Records records, int index) {
@@ -127,6 +135,9 @@ public final class BoundedLateness implements WatermarkRule {
             return HOLD;
         }
         long millis = timestamps.isWithheld(records, index) ? NONE : timestamps.of(records, index);
+        if (millis == Timestamps.NOT_YET) {
+            return HOLD;
+        }
         if (time.isDoubtful(millis, records.timestamps()[index])) {
             doubtfulInARow++;
             return NONE;
@@ -206,7 +217,7 @@ public final class BoundedLateness implements WatermarkRule {
 
     @Override
     public Optional<Problem> problem(String topic) {
-        Optional<Problem> held = future.problem(topic);
+        Optional<Problem> held = timestamps.problem().or(() -> future.problem(topic));
         if (held.isPresent() || doubtfulInARow < MANY_DOUBTFUL) {
             return held;
         }

@@ -11,6 +11,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.port.JobFailure;
@@ -48,6 +49,7 @@ final class DryCall implements Context {
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return !call.stopped
+                    && !(e instanceof UnknownSchemaException)
                     && (e instanceof BadRecordException
                             || (stage.onFailure() == OnFailure.DEAD_LETTER
                                     && !JobFailure.isNoFaultOfTheEvent(JobFailure.of(e))));

@@ -3,6 +3,7 @@ package dev.tidewater.engine.time;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
@@ -23,18 +24,30 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
         this.partitions = partitions;
     }
 
-    /** The time by which a record moves the watermark, or {@link WatermarkRule#NONE} if it is bad. */
+    /**
+     * The time by which a record moves the watermark, or {@link WatermarkRule#NONE} if it is bad.
+     *
+     * @throws UnknownSchemaException if this build cannot tell
+     */
     @Override
     public long of(Records records, int index) {
         // A tombstone's Kafka timestamp is by another clock than a field, and may be years ahead of events that are
         // replayed.
         return records.valueLengths()[index] < 0 && time.timestamp() != null
                 ? WatermarkRule.NONE
-                : ofEvent(records, index);
+                : read(records, index);
     }
 
     /** The time by which a record is late or not, or {@link WatermarkRule#NONE} if it is bad. */
     public long ofEvent(Records records, int index) {
+        try {
+            return read(records, index);
+        } catch (UnknownSchemaException _) {
+            return WatermarkRule.NONE;
+        }
+    }
+
+    private long read(Records records, int index) {
         int length = records.valueLengths()[index];
         long recordMillis = records.timestamps()[index];
         if (isTick(records, index)) {
@@ -53,6 +66,8 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
             }
             return time.millisOf(
                     stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length), recordMillis);
+        } catch (UnknownSchemaException e) {
+            throw e;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             // The range that owns the record meets the same error, and rejects it or holds at it.

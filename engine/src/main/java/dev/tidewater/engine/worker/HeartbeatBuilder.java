@@ -118,7 +118,8 @@ final class HeartbeatBuilder {
                 unreachedInputs.partitions(),
                 committer.repeats(),
                 released.isEmpty() && stored.isEmpty() ? List.of() : committer.lateCopies(),
-                ranges.stream().flatMap(RangeTask::unreadTimes).toList());
+                ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
+                ranges.stream().flatMap(RangeTask::verdictReports).toList());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

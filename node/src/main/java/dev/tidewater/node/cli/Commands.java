@@ -50,6 +50,7 @@ public final class Commands {
             "repartition",
             "skip-record",
             "retry-record",
+            "reject-schema",
             "accept-loss",
             "accept-store",
             "replace-journal",
@@ -143,6 +144,7 @@ public final class Commands {
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
+            case "reject-schema" -> new RejectSchemaCommand();
             case "accept-loss" -> new AcceptLossCommand();
             case "raise-feature-level" -> new RaiseFeatureLevelCommand();
             case "accept-store" -> new AcceptStoreCommand();

@@ -21,6 +21,7 @@ import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;
+import dev.tidewater.node.document.RejectSchema;
 import dev.tidewater.node.document.RemedyRequest;
 import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
@@ -56,6 +57,7 @@ final class JobRoutes {
                 Route.get(READY, OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
+                Route.post(RejectSchema.PATH, OPERATE, request -> remedy(request.bodyAs(RejectSchema.class))),
                 Route.post(AcceptLoss.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptLoss.class))),
                 Route.post(RaiseFeatureLevel.PATH, OPERATE, request -> remedy(request.bodyAs(RaiseFeatureLevel.class))),
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),

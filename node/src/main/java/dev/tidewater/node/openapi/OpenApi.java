@@ -9,6 +9,7 @@ import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;
+import dev.tidewater.node.document.RejectSchema;
 import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.ReplaceJournal;
@@ -42,6 +43,7 @@ public final class OpenApi {
             Planned.class,
             Preview.class,
             RaiseFeatureLevel.class,
+            RejectSchema.class,
             RemedyResult.class,
             Repartition.class,
             ReplaceJournal.class,

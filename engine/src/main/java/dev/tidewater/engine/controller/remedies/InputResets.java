@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -104,7 +105,10 @@ final class InputResets {
                                         reset.partition() == end.partition() && reset.until() == Long.MAX_VALUE))
                         .toList(),
                 before.awaits(),
-                List.of());
+                List.of(),
+                before.verdicts().stream()
+                        .map(verdict -> rewound(verdict, resets))
+                        .toList());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()
@@ -124,5 +128,13 @@ final class InputResets {
 
     private Range whole(int stage, int partition) {
         return Range.whole(state.layout().partitionOf(stage, partition));
+    }
+
+    private static SchemaVerdict rewound(SchemaVerdict verdict, List<InputState.Reset> resets) {
+        SchemaVerdict after = verdict;
+        for (InputState.Reset reset : resets) {
+            after = reset.until() == Long.MAX_VALUE ? after.rewound(reset.partition(), reset.to()) : after;
+        }
+        return after;
     }
 }

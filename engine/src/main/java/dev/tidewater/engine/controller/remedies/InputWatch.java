@@ -61,7 +61,8 @@ final class InputWatch {
                                     input.resets(),
                                     input.backlogEnds(),
                                     input.awaits(),
-                                    input.lateEnds())));
+                                    input.lateEnds(),
+                                    input.verdicts())));
         }
     }
 

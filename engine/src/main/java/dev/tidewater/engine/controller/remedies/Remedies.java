@@ -36,6 +36,7 @@ public final class Remedies {
     private final RepeatedResults repeats;
     private final JournalReplacer journalReplacer;
     private final FeatureLevelRaiser levels;
+    private final SchemaRejecter schemas;
 
     public Remedies(
             LeaderContext context,
@@ -48,8 +49,10 @@ public final class Remedies {
             LostTails lostTails,
             RepeatedResults repeats,
             JournalReplacer journalReplacer,
+            SchemaRejecter schemas,
             FeatureLevelRaiser levels) {
         this.levels = levels;
+        this.schemas = schemas;
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
         this.lostTails = lostTails;
@@ -81,6 +84,7 @@ public final class Remedies {
     public void tick() {
         inputWatch.tick();
         hungCalls.tick();
+        schemas.tick();
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (isSpent(applied)) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
@@ -102,6 +106,8 @@ public final class Remedies {
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
             case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
             case Remedy.RaiseFeatureLevel raise -> then.accept(levels.assess(raise));
+            case Remedy.RejectSchema reject -> then.accept(schemas.assess(reject));
+            case Remedy.LiftVerdicts lift -> then.accept(schemas.assess(lift));
             case Remedy.ResetInput reset -> resetter.assess(reset, then);
         }
     }
@@ -117,6 +123,7 @@ public final class Remedies {
             case Remedy.ResumeOutput _ -> true;
             case Remedy.AdoptPartitions _ -> true;
             case Remedy.RaiseFeatureLevel _ -> true;
+            case Remedy.RejectSchema _, Remedy.LiftVerdicts _ -> true;
             case Remedy.ResetInput _ -> true;
         };
     }

@@ -27,6 +27,7 @@ import dev.tidewater.engine.storage.schema.CodecPrint;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.EarlierRelease;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,8 @@ public final class Restoration {
                             stage.input(),
                             stage.isInternal(),
                             layout.inputs().get(i).partitions(),
-                            Optional.of(layout.inputs().get(i).state().topicId()));
+                            Optional.of(layout.inputs().get(i).state().topicId()),
+                            layout.inputs().get(i).state().verdicts());
                 })
                 .toList();
     }
@@ -89,7 +91,12 @@ public final class Restoration {
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
                             Consumer<Starts.Found> begin = found ->
                                     GrownOutputs.noteIn(found.applyTo(layout), savepoint, ports.log(), restored -> {
-                                        decide(context, origin, savepoint, restored, found.parts());
+                                        decide(
+                                                context,
+                                                origin,
+                                                savepoint,
+                                                withVerdicts(restored, savepoint, found.modes()),
+                                                found.parts());
                                         found.skips()
                                                 .forEach(skip -> context.decisions()
                                                         .decide(new ControlEvent.RemedyApplied(skip)));
@@ -120,6 +127,17 @@ public final class Restoration {
                         starts,
                         new SchemaHistory(
                                 Optional.of(savepoint.id()), writersOf(savepoint, origin), Optional.empty())));
+    }
+
+    private static JobTopology withVerdicts(JobTopology layout, Savepoint savepoint, List<StageStart.Mode> modes) {
+        JobTopology restored = layout;
+        for (int stage = 0; stage < modes.size(); stage++) {
+            List<SchemaVerdict> saved = savepoint.inputs().get(stage).verdicts();
+            List<SchemaVerdict> kept =
+                    modes.get(stage) == StageStart.Mode.RESUME ? saved : SchemaVerdict.inAnotherTopic(saved);
+            restored = restored.with(stage, layout.inputs().get(stage).state().withVerdicts(kept));
+        }
+        return restored;
     }
 
     /** In another topic the same offsets are other records. */

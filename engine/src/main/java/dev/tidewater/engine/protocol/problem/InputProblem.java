@@ -10,4 +10,5 @@ public enum InputProblem implements ProblemCode {
     INPUT_TRUNCATED,
     INPUT_UNAVAILABLE,
     LARGE_RECORD_WAITING,
+    UNKNOWN_SCHEMA,
 }

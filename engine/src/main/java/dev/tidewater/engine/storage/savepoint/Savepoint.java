@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.FeatureLevels;
@@ -119,7 +120,12 @@ public record Savepoint(
             @Field(2) String topic,
             @Field(3) boolean isInternal,
             @Field(4) int partitions,
-            @Field(5) Optional<TopicId> topicId) {
+            @Field(5) Optional<TopicId> topicId,
+            @Field(250) List<SchemaVerdict> verdicts) {
+        public Input(String stage, String topic, boolean isInternal, int partitions, Optional<TopicId> topicId) {
+            this(stage, topic, isInternal, partitions, topicId, List.of());
+        }
+
         /** Of an unknown topic of that name. */
         public Input(String stage, String topic, boolean isInternal, int partitions) {
             this(stage, topic, isInternal, partitions, Optional.empty());

@@ -18,6 +18,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
@@ -526,6 +527,9 @@ public final class JobCall<K, V> implements Context {
     }
 
     private Outcome outcomeOf(Throwable thrown) {
+        if (thrown instanceof UnknownSchemaException) {
+            return new Outcome.Failed(thrown);
+        }
         if (thrown instanceof BadRecordException) {
             return new Outcome.Rejected(String.valueOf(thrown.getMessage()));
         }

@@ -228,8 +228,7 @@ public final class InputQueue {
 
     /** Whether any of its keys has a watermark that comes from beyond this offset. In a joined range, some may be ahead of its reads. */
     public boolean hasReadPast(long offset) {
-        return readOffset > offset
-                || (start != null && start.source().leads().stream().anyMatch(lead -> lead.offset() > offset));
+        return furthestRead() > offset;
     }
 
     /** Whether it has read the record at this offset, and its position has yet to pass that. */
@@ -402,9 +401,14 @@ public final class InputQueue {
         return readOffset >= batch.fromOffset() && readOffset <= batch.records().nextOffset();
     }
 
-    /** How far its partition must once have gone. In a joined range, some keys may be ahead of its reads. */
+    /** How far its partition must once have gone. */
     long furthestOffset() {
-        long furthest = Math.max(readOffset, readEnds.furthest());
+        return Math.max(furthestRead(), readEnds.furthest());
+    }
+
+    /** The first offset that none of its keys has passed. In a joined range, some may be ahead of its reads. */
+    public long furthestRead() {
+        long furthest = readOffset;
         if (start != null) {
             for (SlicePosition lead : start.source().leads()) {
                 furthest = Math.max(furthest, lead.offset());

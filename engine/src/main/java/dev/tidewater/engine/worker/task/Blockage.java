@@ -18,7 +18,7 @@ final class Blockage {
     private final TermContext facilities;
     private final String subject;
     private @Nullable CallSite site;
-    private String problem = "";
+    private @Nullable Problem problem;
     private long retryAtNanos;
     private boolean threw;
 
@@ -30,10 +30,15 @@ final class Blockage {
     void block(CallSite at, long position, String why, @Nullable Throwable error) {
         // The job's code may quote a whole record, and this goes into every heartbeat.
         String cause = why.length() > MOST_CAUSE_CHARS ? why.substring(0, MOST_CAUSE_CHARS) + "..." : why;
-        problem = "blocked at offset " + position + ": " + cause + ". To go on without it: " + at.skipCommand();
+        String text = "blocked at offset " + position + ": " + cause + ". To go on without it: " + at.skipCommand();
+        block(at, CallProblem.RECORD_BLOCKED.of(at.partition(), text).withRemedy(at.skipCommand()), error);
+    }
+
+    void block(CallSite at, Problem why, @Nullable Throwable error) {
+        problem = why;
         // A call that hung may throw when it is retried, and that is news.
         if (!at.equals(site) || (error != null && !threw)) {
-            LOG.error("{} is {}", subject, problem, error);
+            LOG.error("{} is {}", subject, why.text(), error);
         }
         if (error != null) {
             facilities.ports().witness().sawJobThrow(error);
@@ -62,7 +67,6 @@ final class Blockage {
     }
 
     Optional<Problem> problem() {
-        return site().map(at ->
-                CallProblem.RECORD_BLOCKED.of(at.partition(), problem).withRemedy(at.skipCommand()));
+        return Optional.ofNullable(problem).filter(_ -> isBlocked());
     }
 }

@@ -32,6 +32,7 @@ final class CallRunner {
     private final RangeCache cache;
     private final ParkedCopies copies;
     private final int partition;
+    private final Verdicts verdicts;
     private final UndeclaredStates.OfRange undeclared;
     private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
@@ -52,6 +53,7 @@ final class CallRunner {
         this.cache = cache;
         this.copies = workshop.facilities().memory().parkedCopies();
         this.partition = partition;
+        this.verdicts = new Verdicts(workshop, partition);
         this.undeclared = undeclared;
         this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
@@ -124,7 +126,9 @@ final class CallRunner {
 
     /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
     boolean isForbidden(PendingCall pending) {
-        return !workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending));
+        return (!workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending)))
+                || (pending.work instanceof OfEvent event
+                        && verdicts.rejectsUnread(event.batch().records(), event.index()));
     }
 
     CallSite siteOf(PendingCall pending) {

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
@@ -62,6 +63,7 @@ public final class RangeProcessor {
     private final CallWindow window;
     private final LoadMeter load;
     private final Blockage blockage;
+    private final Verdicts verdicts;
     private final ChangedCells changes;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
@@ -99,6 +101,7 @@ public final class RangeProcessor {
         this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
+        this.verdicts = new Verdicts(workshop, partition);
         this.blockage = new Blockage(workshop.facilities(), start);
         workshop.skips().onInherited(start.skippedTimers());
     }
@@ -365,6 +368,10 @@ public final class RangeProcessor {
         if (key == null) {
             return keys.hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
         }
+        if (verdicts.rejectsUnread(records, index)) {
+            window.skipEvent();
+            return reject(records, index, Verdicts.REASON);
+        }
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
@@ -378,6 +385,7 @@ public final class RangeProcessor {
                         records,
                         index,
                         input.headRaisesWatermark() ? reason + DeadLetterWriter.RAISED_WATERMARK : reason);
+            case Outcome.Failed(UnknownSchemaException unknown) -> onUnknownSchema(unknown, records, index);
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
@@ -406,6 +414,15 @@ public final class RangeProcessor {
         }
         window.skipEvent();
         return !skip.get().deadLetter() || reject(records, index, Skips.REASON);
+    }
+
+    private boolean onUnknownSchema(UnknownSchemaException unknown, Records records, int index) {
+        if (verdicts.rejectsUnknown(records, index)) {
+            return reject(records, index, Verdicts.REASON);
+        }
+        window.onBlocked();
+        blockage.block(siteOfHead(), verdicts.unknownSchema(unknown, records, index), null);
+        return false;
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {

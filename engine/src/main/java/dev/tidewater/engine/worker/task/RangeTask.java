@@ -14,6 +14,8 @@ import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.UnreadTime;
+import dev.tidewater.engine.protocol.VerdictReport;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.BoundedLateness;
@@ -60,6 +62,7 @@ public final class RangeTask implements Participant {
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
+    private final SchemaGate schemas;
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
@@ -78,6 +81,7 @@ public final class RangeTask implements Participant {
         this.workshop = workshop;
         this.grant = grant;
         this.turn = new TaskPriority(workshop.facilities().ports().loop().nanos());
+        this.schemas = new SchemaGate(workshop, grant.range().partition());
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
         Network network = workshop.facilities().ports().network();
@@ -271,6 +275,10 @@ public final class RangeTask implements Participant {
                 .map(call -> new UnreadTime(epoch(), call.inquiry()));
     }
 
+    public Stream<VerdictReport> verdictReports() {
+        return phase == Phase.OPEN ? schemas.reports(epoch(), input.furthestRead()) : Stream.empty();
+    }
+
     private boolean wasPassedUnused(long offset) {
         return offset < processor().checkpoint().offset() && !usedTimes.mayInclude(offset);
     }
@@ -356,20 +364,32 @@ public final class RangeTask implements Participant {
     private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
         int partition = grant.range().partition();
         Skips skips = workshop.skips();
+        BoundedLateness.Timestamps guarded = schemas.guard(timestamps);
         return new BoundedLateness.Timestamps() {
             @Override
             public long of(Records records, int index) {
-                return workshop.running().timeOf(timestamps, partition, records, index);
+                return workshop.running().timeOf(guarded, partition, records, index);
             }
 
             @Override
             public boolean isWithheld(Records records, int index) {
-                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index));
+                return isSkipped(records, index) || schemas.withholdsTime(records, index);
             }
 
             @Override
             public boolean isPaused(Records records, int index) {
-                return !skips.isEmpty() && skips.pausesTime(siteOf(records, index));
+                schemas.onNextRecord();
+                return (!skips.isEmpty() && skips.pausesTime(siteOf(records, index)))
+                        || (!isSkipped(records, index) && schemas.awaitsVerdict(records, index));
+            }
+
+            @Override
+            public Optional<Problem> problem() {
+                return schemas.problem();
+            }
+
+            private boolean isSkipped(Records records, int index) {
+                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index));
             }
         };
     }

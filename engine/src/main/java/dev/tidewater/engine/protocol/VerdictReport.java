@@ -1,0 +1,20 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
+import dev.tidewater.engine.wire.Field;
+
+/**
+ * What one range says of a {@link SchemaVerdict}.
+ *
+ * @param verdict its id
+ * @param lifted whether the range has heard that it is lifted
+ * @param readOffset how far any of its keys has read. Beyond that, it passes no record that the verdict picks until the bound is settled
+ * @param outgrown whether it waits before a record that the verdict covers and its own code can read
+ */
+public record VerdictReport(
+        @Field(1) Epoch epoch,
+        @Field(2) long verdict,
+        @Field(3) boolean lifted,
+        @Field(4) long readOffset,
+        @Field(5) boolean outgrown) {}

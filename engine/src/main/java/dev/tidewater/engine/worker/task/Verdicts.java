@@ -1,0 +1,92 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.schema.SchemaSelector;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
+import dev.tidewater.engine.worker.input.InputFetcher;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What the {@link SchemaVerdict}s that a term has heard of mean for the records of one partition. */
+final class Verdicts {
+    /** The reason on a dead letter. */
+    static final String REASON = "an operator rejected its schema";
+
+    private final InputFetcher inputs;
+    private final Stage<?, ?> stage;
+    private final int stageNumber;
+    private final Partition partition;
+
+    /** @param jobPartition as the job numbers them */
+    Verdicts(TaskContext workshop, int jobPartition) {
+        JobTopology layout = workshop.stages().layout();
+        this.inputs = workshop.inputs();
+        this.stage = workshop.stages().of(jobPartition).stage();
+        this.stageNumber = layout.stageOf(jobPartition);
+        this.partition = layout.locate(jobPartition);
+    }
+
+    List<SchemaVerdict> all() {
+        return inputs.layout().inputs().get(stageNumber).state().verdicts();
+    }
+
+    /** Whether a record is rejected whatever this build makes of it, since other ranges go on without its time. */
+    boolean rejectsUnread(Records records, int index) {
+        return stage.eventTime() != null
+                && !all().isEmpty()
+                && covering(records, index).findAny().isPresent();
+    }
+
+    /** Whether a record is rejected, now that its call has failed for want of a schema. */
+    boolean rejectsUnknown(Records records, int index) {
+        return picking(records, index).anyMatch(SchemaVerdict::isStanding);
+    }
+
+    /** Whether a bound is being fixed that may fall on either side of a record. */
+    boolean isUndecided(Records records, int index) {
+        return picking(records, index).anyMatch(verdict -> verdict.phase() != SchemaVerdict.Phase.SETTLED);
+    }
+
+    Stream<SchemaVerdict> covering(Records records, int index) {
+        return picking(records, index).filter(verdict -> verdict.covers(partition.index(), records.offsets()[index]));
+    }
+
+    Problem unknownSchema(UnknownSchemaException unknown, Records records, int index) {
+        long offset = records.offsets()[index];
+        String id = SchemaSelector.idOf(unknown.header());
+        // No verdict picks a record whose schema is named further in.
+        String remedy = Stream.of(false, true)
+                .filter(ofKeys ->
+                        SchemaSelector.ofHeader(ofKeys, unknown.header()).picks(records, index))
+                .map(ofKeys -> "tidewater reject-schema --stage %s%s --id %s"
+                        .formatted(stage.name(), ofKeys ? " --keys" : "", id))
+                .findFirst()
+                .orElse("tidewater skip-record --force --stage %s --topic %s --partition %d --offset %d"
+                        .formatted(stage.name(), partition.topic(), partition.index(), offset));
+        List<String> known =
+                unknown.knownHeaders().stream().map(SchemaSelector::idOf).toList();
+        return InputProblem.UNKNOWN_SCHEMA
+                .of(
+                        partition,
+                        "waiting at offset %d, whose record has the schema id %s. The job reads only %s. Upgrade it with that id. To go on without such records: %s"
+                                .formatted(offset, id, known, remedy))
+                .withRemedy(remedy);
+    }
+
+    Problem verdictPending(long offset) {
+        return InputProblem.UNKNOWN_SCHEMA.of(
+                partition,
+                "waiting at offset " + offset
+                        + " while a verdict on its record's schema begins or ends. That needs an answer from every range of the stage, and a write to the store");
+    }
+
+    private Stream<SchemaVerdict> picking(Records records, int index) {
+        return all().stream().filter(verdict -> verdict.selector().picks(records, index));
+    }
+}
