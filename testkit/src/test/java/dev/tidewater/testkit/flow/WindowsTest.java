@@ -82,13 +82,13 @@ class WindowsTest {
                 Disruption.NONE,
                 pipeline -> Shape.TUMBLING.over(pipeline.from(topic("left")).byKey()));
 
-        assertThat(rig.send("left", "k", "x", -10)
-                        .watermark(-2)
-                        .send("left", "k", "y", -1)
+        assertThat(rig.send("left", "k", "x", -20)
+                        .watermark(-12)
+                        .send("left", "k", "y", -11)
                         .results())
                 .isEmpty();
-        assertThat(rig.watermark(-1).results()).containsExactly("k -10 0 x,y");
-        assertThat(rig.send("left", "k", "z", -1).watermark(100).results()).isEmpty();
+        assertThat(rig.watermark(-11).results()).containsExactly("k -20 -10 x,y");
+        assertThat(rig.send("left", "k", "z", -11).watermark(100).results()).isEmpty();
         assertThat(rig.harness.take("late", Codecs.STRING, Codecs.STRING)).containsExactly(Map.entry("k", "z"));
     }
 

@@ -71,6 +71,7 @@ class SchemaVerdictsTest extends UnknownSchemas {
         Random random = new Random(seed);
         int rounds = 60;
         for (int round = 0; round < rounds; round++) {
+            cluster.ensureWorkers(2);
             produceRound(NEW);
             switch (random.nextInt(8)) {
                 case 0, 1 -> operator.client().remedy(REJECT, true, _ -> {});

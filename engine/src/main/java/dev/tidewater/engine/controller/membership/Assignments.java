@@ -85,6 +85,9 @@ public final class Assignments {
             case ControlEvent.InputChanged(int stage, InputState input)
             when !input.lateEnds()
                     .equals(state.layout().inputs().get(stage).state().lateEnds()) -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when !input.verdicts()
+                    .equals(state.layout().inputs().get(stage).state().verdicts()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
                         .forEach(partition -> changed(Range.whole(state.layout().partitionOf(stage, partition))));
