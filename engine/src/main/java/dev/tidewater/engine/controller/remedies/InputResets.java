@@ -106,6 +106,7 @@ final class InputResets {
                         .toList(),
                 before.awaits(),
                 List.of(),
+                before.tableLoad().map(load -> load.after(resets)),
                 before.verdicts().stream()
                         .map(verdict -> rewound(verdict, resets))
                         .toList());

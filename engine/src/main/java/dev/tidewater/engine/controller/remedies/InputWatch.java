@@ -62,6 +62,7 @@ final class InputWatch {
                                     input.backlogEnds(),
                                     input.awaits(),
                                     input.lateEnds(),
+                                    input.tableLoad(),
                                     input.verdicts())));
         }
     }

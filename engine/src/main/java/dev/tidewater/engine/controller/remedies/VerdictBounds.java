@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.VerdictReport;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import java.util.ArrayList;
@@ -106,6 +107,7 @@ final class VerdictBounds {
                         .allMatch(partition -> state.currentIn(Range.whole(partition))
                                 .allMatch(epoch -> heartbeats
                                         .statusOf(epoch)
+                                        .filter(status -> status.offset() != RangeStatus.UNKNOWN)
                                         .filter(status -> status.offset()
                                                 >= verdict.boundIn(state.layout()
                                                         .locate(partition)

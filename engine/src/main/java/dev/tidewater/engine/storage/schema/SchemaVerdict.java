@@ -100,6 +100,6 @@ public record SchemaVerdict(
     }
 
     private static long at(List<Long> offsets, int partition) {
-        return partition < offsets.size() ? offsets.get(partition) : 0;
+        return partition < offsets.size() ? offsets.get(partition) : Long.MIN_VALUE;
     }
 }

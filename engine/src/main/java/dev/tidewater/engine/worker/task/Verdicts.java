@@ -4,6 +4,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -58,7 +59,7 @@ final class Verdicts {
     }
 
     Problem unknownSchema(UnknownSchemaException unknown, Records records, int index) {
-        long offset = records.offsets()[index];
+        CallSite site = siteOf(records.offsets()[index]);
         String id = SchemaSelector.idOf(unknown.header());
         // No verdict picks a record whose schema is named further in.
         String remedy = Stream.of(false, true)
@@ -67,23 +68,26 @@ final class Verdicts {
                 .map(ofKeys -> "tidewater reject-schema --stage %s%s --id %s"
                         .formatted(stage.name(), ofKeys ? " --keys" : "", id))
                 .findFirst()
-                .orElse("tidewater skip-record --force --stage %s --topic %s --partition %d --offset %d"
-                        .formatted(stage.name(), partition.topic(), partition.index(), offset));
+                .orElse(site.skipCommand() + " --force");
         List<String> known =
                 unknown.knownHeaders().stream().map(SchemaSelector::idOf).toList();
         return InputProblem.UNKNOWN_SCHEMA
                 .of(
                         partition,
-                        "waiting at offset %d, whose record has the schema id %s. The job reads only %s. Upgrade it with that id. To go on without such records: %s"
-                                .formatted(offset, id, known, remedy))
+                        "waiting at %s, which has the schema id %s. The job reads only %s. Upgrade it with that id. To go on without such records: %s"
+                                .formatted(site, id, known, remedy))
                 .withRemedy(remedy);
     }
 
     Problem verdictPending(long offset) {
         return InputProblem.UNKNOWN_SCHEMA.of(
                 partition,
-                "waiting at offset " + offset
-                        + " while a verdict on its record's schema begins or ends. That needs an answer from every range of the stage, and a write to the store");
+                "waiting at " + siteOf(offset)
+                        + " while a verdict on its schema begins or ends. That needs an answer from every range of the stage, and a write to the store");
+    }
+
+    private CallSite siteOf(long offset) {
+        return CallSite.ofRecord(stage.name(), partition, offset);
     }
 
     private Stream<SchemaVerdict> picking(Records records, int index) {
