@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.JobProvider;
@@ -13,11 +14,11 @@ import java.util.jar.JarOutputStream;
 final class JobJar {
     private JobJar() {}
 
-    static Path write(Path jar, Class<? extends JobProvider> job) throws IOException {
+    static Path write(Path jar, Class<? extends JobProvider> job, Class<?>... libraries) throws IOException {
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
             out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
             out.write(job.getName().getBytes(UTF_8));
-            for (Class<?> type : job.getNestMembers()) {
+            for (Class<?> type : Stream.concat(Stream.of(job.getNestMembers()), Stream.of(libraries)).toList()) {
                 String name = type.getName().replace('.', '/') + ".class";
                 out.putNextEntry(new JarEntry(name));
                 try (var in = type.getResourceAsStream("/" + name)) {
