@@ -1,6 +1,5 @@
 package dev.tidewater.node;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.JobProvider;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 
 /** Packs a job that is among the tests' classes as a user would. */
 final class JobJar {
@@ -18,7 +18,8 @@ final class JobJar {
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
             out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
             out.write(job.getName().getBytes(UTF_8));
-            for (Class<?> type : Stream.concat(Stream.of(job.getNestMembers()), Stream.of(libraries)).toList()) {
+            for (Class<?> type : Stream.concat(Stream.of(job.getNestMembers()), Stream.of(libraries))
+                    .toList()) {
                 String name = type.getName().replace('.', '/') + ".class";
                 out.putNextEntry(new JarEntry(name));
                 try (var in = type.getResourceAsStream("/" + name)) {

@@ -1,10 +1,10 @@
 package dev.tidewater.node;
 
-import dev.tidewater.codecs.RegistryCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.codecs.RegistryCodec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,11 @@ class UnknownSchemaIT {
     @Test
     void itWaitsForAVerdictWhichOutlastsARescaleAndAKill() throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            Path jar = JobJar.write(directory.resolve("registered.jar"), Registered.class, RegistryCodec.class, Class.forName("dev.tidewater.codecs.RegistryFraming"));
+            Path jar = JobJar.write(
+                    directory.resolve("registered.jar"),
+                    Registered.class,
+                    RegistryCodec.class,
+                    Class.forName("dev.tidewater.codecs.RegistryFraming"));
             cluster.upCold("--jar=" + jar, "--workers=1", "--partitions=1", "--unflushed", "--worker-heap=256m")
                     .succeeds();
             StockKafka kafka = new StockKafka(cluster.status().bootstrap());
