@@ -12,6 +12,9 @@ public final class CellNames {
     /** Sorts after every name, because no UTF-8 text starts with this byte. */
     public static final byte[] LAST = {(byte) 0xFF};
 
+    /** Names and keys up to this length are usual, and memory is bounded by their number. Longer ones are counted in bytes. */
+    public static final int USUAL_BYTES = 128;
+
     private CellNames() {}
 
     /** The first name that belongs to a state; its sub-keys are appended to this. */
@@ -57,6 +60,18 @@ public final class CellNames {
     /** The very next name. */
     public static byte[] after(byte[] name) {
         return Arrays.copyOf(name, name.length + 1);
+    }
+
+    /**
+     * A short bound that is above one name, and not above a later one. That is the later name itself if it is of usual length, and
+     * otherwise a prefix of it that is longer than any usual name.
+     */
+    public static byte[] separator(byte[] before, byte[] name) {
+        if (name.length <= USUAL_BYTES) {
+            return name;
+        }
+        int length = Math.max(USUAL_BYTES, Arrays.mismatch(before, name)) + 1;
+        return length < name.length ? Arrays.copyOf(name, length) : name;
     }
 
     public static byte[] earlier(byte[] left, byte[] right) {

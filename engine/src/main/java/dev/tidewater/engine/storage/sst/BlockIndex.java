@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is encoded as groups, with a cell for each part whose value is the part's length. So the many parts of a big
  * key share that key and most of their names. A part that starts a key has the name {@link CellNames#FIRST}.
+ * A long key or name may be listed by a {@linkplain CellNames#separator separator}.
  */
 final class BlockIndex {
     /** The parts from one up to but not including another. */
@@ -168,7 +169,7 @@ final class BlockIndex {
         private byte[] name = CellNames.FIRST;
 
         void startPart(Key firstKey, byte[] firstName) {
-            if (key != null && !Arrays.equals(key.bytes(), firstKey.bytes())) {
+            if (key != null && (key.hash() != firstKey.hash() || !Arrays.equals(key.bytes(), firstKey.bytes()))) {
                 endGroup();
             }
             key = firstKey;

@@ -17,6 +17,11 @@ final class BlockWriter {
     private static final int GROUP_OVERHEAD_BYTES = 7;
     private static final int BLOCKS_BETWEEN_FAILED_COMPRESSIONS = 32;
 
+    /** A segment that starts within a long key lists all of that key in the root, so few may. */
+    private static final int CONTENT_PER_ROOT_BYTE = 1024;
+
+    private static final int MAX_SEGMENT_BYTES = 512 << 20;
+
     private final Disk disk;
     private final String name;
     private final int blockBytes;
@@ -37,6 +42,11 @@ final class BlockWriter {
     private int blocksUntilCompression;
 
     private Key key = new Key(0, new byte[0]);
+
+    // Of the group that was added last.
+    private Key lastKey = key;
+    private int lastCellsLength;
+
     private long keyMark;
     private boolean keyHasCells;
     private long cellCount;
@@ -65,17 +75,18 @@ final class BlockWriter {
         if (length == 0) {
             return;
         }
-        if (block.size() > 0 && block.size() + GROUP_OVERHEAD_BYTES + key.bytes().length + length > blockBytes) {
-            endBlock();
-            if (segmentContentBytes >= segmentBytes) {
-                endSegment();
+        if (block.size() == 0 || block.size() + GROUP_OVERHEAD_BYTES + key.bytes().length + length > blockBytes) {
+            if (keyHasCells) {
+                cell.reset(cells, offset, length).next();
+                startBlock(key, separatorBefore(cell.copyName()));
+            } else {
+                byte[] before = lastKey.hash() == key.hash() ? lastKey.bytes() : CellNames.FIRST;
+                startBlock(new Key(key.hash(), CellNames.separator(before, key.bytes())), CellNames.FIRST);
             }
         }
-        if (block.size() == 0) {
-            cell.reset(cells, offset, length).next();
-            startBlock(keyHasCells ? cell.copyName() : CellNames.FIRST);
-        }
         Groups.write(block, key.hash(), key.bytes(), cells, offset, length);
+        lastKey = key;
+        lastCellsLength = length;
         keyHasCells = true;
         markStates(cell.reset(cells, offset, length));
     }
@@ -137,11 +148,30 @@ final class BlockWriter {
         }
     }
 
-    private void startBlock(byte[] firstName) {
-        if (segmentContentBytes == 0) {
-            segments.startPart(key, firstName);
+    /** For a name that follows the block's last cell. */
+    private byte[] separatorBefore(byte[] name) {
+        byte[] before = CellNames.FIRST;
+        if (name.length > CellNames.USUAL_BYTES) {
+            for (cell.reset(block.array(), block.size() - lastCellsLength, lastCellsLength); cell.next(); ) {
+                before = cell.copyName();
+            }
         }
-        blocks.startPart(key, firstName);
+        return CellNames.separator(before, name);
+    }
+
+    private void startBlock(Key firstKey, byte[] firstName) throws IOException {
+        if (block.size() > 0) {
+            endBlock();
+        }
+        long unusualBytes = firstKey.bytes().length - CellNames.USUAL_BYTES - 1L;
+        if (segmentContentBytes >= Math.max(segmentBytes, unusualBytes * CONTENT_PER_ROOT_BYTE)
+                || segmentContentBytes >= MAX_SEGMENT_BYTES) {
+            endSegment();
+        }
+        if (segmentContentBytes == 0) {
+            segments.startPart(firstKey, firstName);
+        }
+        blocks.startPart(firstKey, firstName);
     }
 
     private void endBlock() throws IOException {

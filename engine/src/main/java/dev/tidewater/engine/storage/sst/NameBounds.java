@@ -19,7 +19,23 @@ import java.util.List;
 record NameBounds(List<Bounds> states) {
     private static final int MOST_STATES = 32;
 
-    record Bounds(byte[] first, byte[] last) {}
+    record Bounds(byte[] first, byte[] last) {
+        /** Slightly wider ones in place of long names, since every read needs the root in memory. */
+        Bounds shortened() {
+            return new Bounds(CellNames.separator(CellNames.FIRST, first), shortBoundAbove(last));
+        }
+
+        private static byte[] shortBoundAbove(byte[] name) {
+            for (int i = CellNames.USUAL_BYTES; i < name.length; i++) {
+                if (name[i] != (byte) 0xFF) {
+                    byte[] bound = Arrays.copyOf(name, i + 1);
+                    bound[i]++;
+                    return bound;
+                }
+            }
+            return name;
+        }
+    }
 
     static NameBounds decode(ByteReader in) {
         List<Bounds> states = new ArrayList<>();
@@ -80,6 +96,7 @@ record NameBounds(List<Bounds> states) {
         private List<Bounds> union() {
             List<Bounds> all = new ArrayList<>(written);
             all.addAll(deleted);
+            all.replaceAll(Bounds::shortened);
             all.sort(Comparator.comparing(Bounds::first, CellNames::compare));
             List<Bounds> union = new ArrayList<>();
             for (Bounds next : all) {

@@ -42,13 +42,16 @@ public final class RunAheadBudget {
          * apart, or those that wait would leave no room for any to start.
          */
         public void retain(CachedKey key) {
-            ownKeyBytes += key.footprint();
-            keyBytes += key.footprint();
+            addKeyBytes(key.footprint());
         }
 
         public void release(CachedKey key) {
-            ownKeyBytes -= key.footprint();
-            keyBytes -= key.footprint();
+            addKeyBytes(-key.footprint());
+        }
+
+        public void addKeyBytes(long moreBytes) {
+            ownKeyBytes += moreBytes;
+            keyBytes += moreBytes;
         }
 
         /** @param expectedBytes of loads that are on their way */

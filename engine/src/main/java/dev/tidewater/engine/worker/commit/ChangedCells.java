@@ -19,6 +19,9 @@ public final class ChangedCells {
     /** Buffers that one call's writes have grown past this are not kept, since each range has its own and no budget counts them. */
     private static final int MOST_KEPT_BYTES = 512 << 10;
 
+    /** Nor are those that groups of this size have helped to grow, as those of long keys do. */
+    private static final int LARGE_GROUP_BYTES = 8 << 10;
+
     private final RangeCache cache;
     private final CommitDraft draft;
     private final List<CachedKey> holders = new ArrayList<>();
@@ -27,6 +30,7 @@ public final class ChangedCells {
     private final CellReader newCell = new CellReader();
     private ByteWriter groups = new ByteWriter(256);
     private CellWriter cells = new CellWriter();
+    private boolean hasLargeGroup;
 
     public ChangedCells(RangeCache cache, CommitDraft draft) {
         this.cache = cache;
@@ -57,13 +61,14 @@ public final class ChangedCells {
         holders.clear();
         byte[] bytes = groups.toArray();
         groups.clear();
-        if (cells.array().length > MOST_KEPT_BYTES) {
+        if (cells.array().length > MOST_KEPT_BYTES || (hasLargeGroup && groups.array().length > MOST_KEPT_BYTES)) {
             groups = new ByteWriter(256);
             cells = new CellWriter();
             oldGroup.reset(groups.array(), 0, 0);
             oldCell.reset(groups.array(), 0, 0);
             newCell.reset(groups.array(), 0, 0);
         }
+        hasLargeGroup = false;
         return bytes;
     }
 
@@ -79,6 +84,7 @@ public final class ChangedCells {
         cells.clear();
         writes.writeTo(cells);
         Groups.write(groups, key.hash(), key.bytes(), cells);
+        hasLargeGroup |= groups.size() - position > LARGE_GROUP_BYTES;
         if (previous >= 0 && isSuperseded(previous) && groups.overwrite(previous, position, cells.size())) {
             return previous;
         }

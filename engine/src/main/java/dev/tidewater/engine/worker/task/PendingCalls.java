@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CachedKey;
@@ -154,6 +155,7 @@ final class PendingCalls {
         }
         PendingCall pending = add(key, new OfTimer(timer, nowMillis), Watermark.of(watermark), timerShare);
         byTimer.put(timer, pending);
+        timerShare.addKeyBytes(unusualBytesOf(timer));
         return pending;
     }
 
@@ -166,6 +168,7 @@ final class PendingCalls {
             }
             case OfTimer timer -> {
                 byTimer.remove(timer.timer());
+                timerShare.addKeyBytes(-unusualBytesOf(timer.timer()));
                 processingTimers -= isInProcessingTime(timer.timer()) ? 1 : 0;
             }
         }
@@ -202,6 +205,11 @@ final class PendingCalls {
 
     static boolean isInProcessingTime(KeyedTimer timer) {
         return timer.timer().domain() == Timer.Domain.PROCESSING_TIME;
+    }
+
+    /** Each timer holds its key twice, and the limit on calls allows only for a usual one. */
+    private static long unusualBytesOf(KeyedTimer timer) {
+        return 2L * Math.max(0, timer.name().length - CellNames.USUAL_BYTES);
     }
 
     private Optional<ByteBuffer> recordKeyOf(PendingCall.Work work) {

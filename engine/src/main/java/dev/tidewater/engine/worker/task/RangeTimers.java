@@ -109,6 +109,10 @@ final class RangeTimers {
         lastFired = timer;
         lastFiredGrain = grain;
         agendaOf(domain).onRemoved(grain, timer.name());
+        if (timer.name().length > CellNames.USUAL_BYTES) {
+            // The queue keeps only a prefix of a long bound, and could read this cell again.
+            deleteFired();
+        }
     }
 
     /** One range deletion serves for a whole row of timers, and spares each new owner reading past all that ever fired. */

@@ -17,16 +17,22 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
  * The first few timers of one grain and domain, copied from its cells.
  *
  * <p>{@code near} holds exactly the timers whose names are before {@code horizon}. Of the rest it knows nothing.
+ *
+ * <p>A name holds its timer's key, and a worker has thousands of grains. So a timer that is too large to be near stays beyond the
+ * horizon, which then tells its time, until it is {@linkplain #admitLarge admitted} as the next of its whole range.
  */
 final class KeyGroupTimers {
     /** Not counting those that have been shown to a look ahead, which bounds them itself. */
     static final int MOST_NEAR = 64;
+
+    private static final int MOST_NEAR_BYTES = MOST_NEAR * CellNames.USUAL_BYTES;
 
     private static final int READ_BYTES = 512;
 
@@ -55,6 +61,14 @@ final class KeyGroupTimers {
 
     /** How many of the first have been shown. */
     private int shown;
+
+    private long unshownBytes;
+
+    /** The length of the name at the horizon, if that was dropped for its size; or else 0. */
+    private int droppedBytes;
+
+    /** Up to this time, the first timer that is not shown may be of any size. */
+    private OptionalLong admittedMillis = OptionalLong.empty();
 
     KeyGroupTimers(RangeCache cache, int grain, Timer.Domain domain) {
         this.cache = cache;
@@ -107,7 +121,19 @@ final class KeyGroupTimers {
     }
 
     void onShown() {
+        unshownBytes -= firstUnshown().length;
         shown++;
+        admittedMillis = OptionalLong.empty();
+    }
+
+    /** Lets the next read take a timer that is too large to be near. Returns whether such a timer is next. */
+    boolean admitLarge() {
+        if (unshownCount() > 0 || droppedBytes <= MOST_NEAR_BYTES) {
+            return false;
+        }
+        admittedMillis = OptionalLong.of(KeyedTimer.timeOf(horizon));
+        droppedBytes = 0;
+        return true;
     }
 
     /** Returns whether that changes what it knows. */
@@ -118,8 +144,11 @@ final class KeyGroupTimers {
         boolean hadHold = (hold.isPresent() ? holds.put(name, hold.get()) : holds.remove(name)) != null;
         int found = find(name);
         if (found < 0) {
+            while (shown > -1 - found) {
+                unshownBytes += near.get(--shown).length;
+            }
             near.add(-1 - found, name);
-            shown = Math.min(shown, -1 - found);
+            unshownBytes += name.length;
             trim();
         }
         return found < 0 || hadHold != hold.isPresent();
@@ -130,14 +159,19 @@ final class KeyGroupTimers {
         int found = find(name);
         if (found >= 0) {
             holds.remove(near.remove(found));
-            shown -= found < shown ? 1 : 0;
+            if (found < shown) {
+                shown--;
+            } else {
+                unshownBytes -= name.length;
+                admittedMillis = OptionalLong.empty();
+            }
         }
         return found >= 0;
     }
 
     /** Moves the horizon on until it has passed so many timers that are not shown yet. If that needs a load, it goes on after that. */
     void readOn(int timers, Runnable onLoaded) {
-        while (unshownCount() < timers && !isAtEnd()) {
+        while (unshownCount() < timers && unshownBytes + droppedBytes <= MOST_NEAR_BYTES && !isAtEnd()) {
             CachedKey cached = cache.key(key);
             PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
             if (!cache.knows(cached, LoadedPages.NONE, query)) {
@@ -193,18 +227,36 @@ final class KeyGroupTimers {
         CellReader cells = new CellReader().reset(page.cells());
         while (cells.next()) {
             near.add(cells.copyName());
+            unshownBytes += cells.nameLength();
             TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength())
                     .ifPresent(hold -> holds.put(near.getLast(), hold));
         }
         horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
+        droppedBytes = 0;
+        // After an empty page, a shorter horizon would lead to that page again.
+        if (page.cells().length > 0) {
+            shortenHorizon();
+        }
         trim();
     }
 
     private void trim() {
-        while (unshownCount() > MOST_NEAR) {
+        while (unshownCount() > MOST_NEAR || (unshownBytes > MOST_NEAR_BYTES && !holdsOnlyTheAdmitted())) {
             horizon = near.removeLast();
             holds.remove(horizon);
+            droppedBytes = unshownBytes > MOST_NEAR_BYTES ? horizon.length : 0;
+            unshownBytes -= horizon.length;
+            shortenHorizon();
         }
+    }
+
+    private boolean holdsOnlyTheAdmitted() {
+        return unshownCount() == 1 && admittedMillis.isPresent() && millisAt(shown) <= admittedMillis.getAsLong();
+    }
+
+    /** It may go back past long names, so a timer with one must have lost its cell as soon as it has fired. */
+    private void shortenHorizon() {
+        horizon = CellNames.separator(knowsFirst() ? near.getLast() : CellNames.FIRST, horizon);
     }
 
     private boolean isAtEnd() {

@@ -64,7 +64,13 @@ public final class TimerQueue {
             if (earliestMillis() <= limitMillis && !grains[first].knowsFirst()) {
                 readOnIfDue(limitMillis);
             }
-            if (earliestMillis() > limitMillis || !grains[first].knowsFirst()) {
+            if (earliestMillis() > limitMillis) {
+                return Optional.empty();
+            }
+            if (!grains[first].knowsFirst()) {
+                if (grains[first].admitLarge()) {
+                    continue;
+                }
                 return Optional.empty();
             }
             if (!grains[first].checkHold(limitMillis, clock)) {
@@ -104,6 +110,7 @@ public final class TimerQueue {
             KeyGroupTimers grain = grains[next];
             long millis = unshownMillis[next];
             if (grain.unshownCount() == 0) {
+                grain.admitLarge();
                 readOn(next);
                 if (grain.unshownCount() == 0 && unshownMillis[next] == millis) {
                     return;

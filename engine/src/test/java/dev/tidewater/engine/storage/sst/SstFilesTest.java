@@ -13,6 +13,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.sst.SstFiles.Extent;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -73,6 +74,39 @@ class SstFilesTest {
         Page page = files.read(layers, Cells.restOfState("key", CellNames.startOf("slots"), 1 << 20));
         assertThat(Cells.describe(page)).hasSize(SLOTS);
         assertThat(disk.reads() - before).isOne();
+    }
+
+    @Test
+    void longKeysAreFoundButLeftOutOfTheRoot() throws IOException {
+        String padding = "k".repeat(20_000);
+        List<byte[]> sections = new ArrayList<>();
+        for (int key = 0; key < 50; key++) {
+            sections.add(Cells.group(padding + key, randomCells("slots", key % 2 == 0 ? 1 : 200)));
+        }
+        List<SstView> layers = List.of(fold("long", sections));
+
+        assertThat(layers.getFirst().run().rootSize()).isLessThan(padding.length());
+        for (int key = 0; key < 60; key++) {
+            Page page = files.read(layers, Cells.restOfState(padding + key, CellNames.startOf("slots"), 1 << 20));
+            assertThat(Cells.describe(page)).hasSize(key >= 50 ? 0 : key % 2 == 0 ? 1 : 200);
+        }
+    }
+
+    @Test
+    void soAreLongNames() throws IOException {
+        NavigableMap<byte[], byte[]> cells = Cells.none();
+        for (int subKey = 0; subKey < 200; subKey++) {
+            byte[] name = Arrays.copyOf(Cells.name("slots", subKey / 3), 20_000);
+            name[200] = (byte) subKey;
+            cells.put(name, new byte[1]);
+        }
+        List<SstView> layers = List.of(fold("long", List.of(Cells.group("key", cells))));
+
+        assertThat(layers.getFirst().run().rootSize()).isLessThan(20_000);
+        for (byte[] name : cells.keySet()) {
+            assertThat(Cells.describe(files.read(layers, Cells.point("key", name))))
+                    .hasSize(1);
+        }
     }
 
     @Test

@@ -28,6 +28,19 @@ class LargeValuesTest {
     }
 
     @Test
+    void norOneThatManyLongKeysHaveFilled() {
+        OneCommit commit = new OneCommit();
+        for (int key = 0; key < 40; key++) {
+            commit.accept(
+                    commit.newKey("k".repeat(VALUE_BYTES / 40) + key),
+                    context -> context.state(VALUE).set(new byte[1]));
+        }
+
+        assertThat(commit.changes.drain()).hasSizeGreaterThan(VALUE_BYTES);
+        assertThat(commit.changes.bufferBytes()).isLessThan(VALUE_BYTES / 10);
+    }
+
+    @Test
     void aCallThatHasEndedDoesNotKeepThePageThatItReadLast() {
         List<WeakReference<byte[]>> pages = new ArrayList<>();
         ValueSpec<Integer> length = new ValueSpec<>(VALUE.name(), new Codec<>() {

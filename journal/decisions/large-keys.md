@@ -1,0 +1,21 @@
+# Large keys
+
+40,000 timers with keys of 10 kB exhausted a heap of 512 MB. A limit on keys would have refused jobs that run today, so the structures are bounded instead.
+Heap dumps of one such worker showed where keys were held. Each figure is from one run on real processes.
+
+| what held them | before | change |
+| --- | --- | --- |
+| The first 64 timers of each key group | 237 MB when the heap ran out, at 27,511 timers of 10 kB in 16 ranges | 8 kB for each key group, so 8 MB there |
+| The root of an SST file, which listed a whole key for each megabyte | 26 MB for 3,000 keys of 200 kB, and growing with the data | It lists separators, as RocksDB does |
+| The first and last name of each state, in the same roots | 128 MB for 3,000 timers of 200 kB | Short bounds that are slightly wider |
+| Each range's commit buffer, which kept its largest size | 48 MB in 16 ranges | It is dropped after a commit that large groups have filled |
+
+The first two changes brought both timer jobs through a kill, with each timer fired once. The live arrays were 165 MB with keys of 10 kB, and at most 298 MB with keys of 200 kB. The last two were found in those dumps.
+It had been reported that 3,000 keys of 200 kB exhaust the heap of `f82a90be` with no timers. That did not happen in the one run just before these changes, so their effect on it is not shown.
+
+**Not one timer for each key group.** That is the simplest bound in bytes, but with keys of 200 kB it is 400 MB in 16 ranges, since the horizon is a name too. So a large timer is read once to learn its time, and again when it is next.
+Its horizon is then only a prefix, which may sort before timers that have fired. Each long timer therefore loses its cell at once, and not with its row.
+
+**No new format.** Readers already took an index entry as a bound. Keys and names of up to 128 bytes are written as before, and their timers behave as before.
+
+**What is left.** Timers of one instant whose keys share a long prefix have no short separator. A new owner asks for the first timer of all its key groups at once, whatever their size.
