@@ -41,6 +41,11 @@ public record Output<K, V>(
         }
     }
 
+    /** One to whose records the engine adds no headers. */
+    public Output(String topic, Codec<K> keyCodec, Codec<V> valueCodec, Kind kind) {
+        this(topic, keyCodec, valueCodec, kind, false, false);
+    }
+
     /** An output that gets every record. */
     public static <K, V> Output<K, V> appends(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
         return new Output<>(topic, keyCodec, valueCodec, Kind.APPENDS, false, false);
