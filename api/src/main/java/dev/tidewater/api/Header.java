@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One header of a Kafka record. A record may have several of one name. Its bytes must not be changed. */
 public record Header(String name, byte @Nullable [] bytes) {
-    public Header {
-        Objects.requireNonNull(name, "a header needs a name");
+    // In a compact constructor, the class file would not say that the bytes may be null.
+    public Header(String name, byte @Nullable [] bytes) {
+        this.name = Objects.requireNonNull(name, "a header needs a name");
+        this.bytes = bytes;
     }
 
     /** One whose bytes are this text in UTF-8. */

@@ -146,7 +146,7 @@ final class TableSimulation extends Simulation {
         FenceChecker fences =
                 new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove));
         fences.listen(this::onDecision);
-        kafka.observe(fences::onReplicated);
+        kafka.observe(fences);
         kafka.observe(checker);
         cluster.tap(this::hinder);
         cluster.overhearControllers((_, message) -> {
