@@ -190,6 +190,13 @@ public final class Stage<K, V> {
         }
 
         public Builder<K, V> partitionedBy(Partitioner partitioner) {
+            String name = partitioner.name();
+            boolean isTaken = Stream.of(ClientHash.values())
+                    .anyMatch(known -> known.name().equals(name));
+            if (!(partitioner instanceof ClientHash) && (isTaken || !name.matches("\\w+"))) {
+                throw new IllegalArgumentException("a partitioner cannot be called '" + name
+                        + "'; give it a name of letters, digits and underscores that no constant of Partitioner has");
+            }
             parts.partitioner = partitioner;
             return this;
         }

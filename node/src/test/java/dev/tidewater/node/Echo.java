@@ -14,6 +14,14 @@ import dev.tidewater.codecs.JsonCodec;
 public final class Echo implements JobProvider {
     record Seen(long number, String value) {}
 
+    /** It is kcat's hash, as a job would bring one that Tidewater lacks. */
+    record OwnHash(String name) implements Partitioner {
+        @Override
+        public int hash(byte[] bytes, int offset, int length) {
+            return Partitioner.CRC32.hash(bytes, offset, length);
+        }
+    }
+
     private static final JsonCodec<Seen> JSON = JsonCodec.of(Seen.class);
     private static final ValueSpec<Seen> LAST = new ValueSpec<>("last", JSON);
 
@@ -24,7 +32,7 @@ public final class Echo implements JobProvider {
 
     @Override
     public Job job(Parameters parameters) {
-        return echo("piped", Partitioner.CRC32)
+        return echo("piped", new OwnHash("echo_crc"))
                 .then(echo("transacted", Partitioner.MURMUR2))
                 .then(echo("compacted", Partitioner.MURMUR2));
     }

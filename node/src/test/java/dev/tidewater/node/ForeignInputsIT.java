@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidewater.adapters.transport.FreePorts;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.codecs.JsonCodec;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -64,6 +66,9 @@ class ForeignInputsIT {
                 var two = transactional("two");
                 TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             createTopics(admin);
+            assertThatKcatPartitionsBy(Partitioner.CRC32, "consistent_random", admin);
+            assertThatKcatPartitionsBy(Partitioner.MURMUR2, "murmur2_random", admin);
+            assertThatKcatPartitionsBy(Partitioner.FNV1A, "fnv1a", admin);
             one.initTransactions();
             two.initTransactions();
 
@@ -118,17 +123,33 @@ class ForeignInputsIT {
     private void pipeInEachCompression(String label) throws IOException {
         for (String compression : COMPRESSIONS) {
             String value = label + " " + compression.repeat(20);
-            Path lines = Files.write(
-                    directory.resolve("lines"),
-                    KEYS.stream().map(key -> key + ":" + value).toList());
-            String options = "-P -t piped -K: -H from=kcat -z " + compression + " -b " + kafka.bootstrap() + " -l";
-            new Run(
-                            Path.of("kcat"),
-                            Stream.concat(Stream.of(options.split(" ")), Stream.of(lines))
-                                    .toArray())
-                    .succeeds();
+            pipe("-t piped -H from=kcat -z " + compression, value);
             expect("piped", value);
         }
+    }
+
+    private void assertThatKcatPartitionsBy(Partitioner partitioner, String setting, Admin admin) throws Exception {
+        int partitions = 7;
+        admin.createTopics(List.of(new NewTopic(setting, partitions, (short) 1)))
+                .all()
+                .get();
+        pipe("-t " + setting + " -X partitioner=" + setting, "any");
+        assertThat(kafka.read(setting))
+                .hasSameSizeAs(KEYS)
+                .allMatch(record -> record.partition()
+                        == Keys.partition(partitioner, record.key(), 0, record.key().length, partitions));
+    }
+
+    private void pipe(String options, String value) throws IOException {
+        Path lines = Files.write(
+                directory.resolve("lines"),
+                KEYS.stream().map(key -> key + ":" + value).toList());
+        String all = "-P -K: " + options + " -b " + kafka.bootstrap() + " -l";
+        new Run(
+                        Path.of("kcat"),
+                        Stream.concat(Stream.of(all.split(" ")), Stream.of(lines))
+                                .toArray())
+                .succeeds();
     }
 
     /** Leaves a gap at an offset, a record for each key, and then nothing but a transaction's marker. */

@@ -87,7 +87,7 @@ public final class Controller {
         this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
         this.unreached = new UnreachedPartitions(ports, settings);
         this.obstacle = new Obstacle(ports.loop());
-        this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
+        this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers).knowing(job);
     }
 
     /** A controller that changes the job's size and layout only when told to. */

@@ -6,7 +6,7 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
 import dev.tidewater.engine.controller.storage.Site;
-import dev.tidewater.engine.controller.tables.TableLoads;
+import dev.tidewater.engine.controller.tables.InputProbe;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.ProducerTags;
@@ -44,7 +44,7 @@ final class Creation {
             then.run();
             return;
         }
-        TableLoads tables = new TableLoads(
+        InputProbe probe = new InputProbe(
                 context,
                 site.topicsWithOldRows(),
                 onWaiting,
@@ -62,7 +62,7 @@ final class Creation {
                             (i, answer) -> log.extent(layout.source(i), answer),
                             extents -> {
                                 if (origin.isEmpty()) {
-                                    tables.prepare(
+                                    probe.prepare(
                                             withBacklogs(context, layout, extents), extents, _ -> true, prepared -> {
                                                 create(context, prepared, extents);
                                                 then.run();
@@ -74,7 +74,7 @@ final class Creation {
                                             origin.get(),
                                             withBacklogs(context, layout, extents),
                                             extents,
-                                            tables,
+                                            probe,
                                             then);
                                 }
                             });

@@ -3,7 +3,6 @@ package dev.tidewater.engine.keyspace;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidewater.api.Partitioner;
-import java.util.zip.CRC32;
 
 /** Where a key belongs. These functions are part of the stored format and can never change. */
 public final class Keys {
@@ -28,38 +27,14 @@ public final class Keys {
 
     /** The unsigned number whose remainder is the key's partition. */
     static int hashBy(Partitioner partitioner, byte[] bytes, int offset, int length) {
-        return switch (partitioner) {
-            case MURMUR2 -> murmur2(bytes, offset, length) & Integer.MAX_VALUE;
-            case NONE -> throw new IllegalArgumentException("a key of this topic may be in any partition");
-            case CRC32 -> {
-                CRC32 crc = new CRC32();
-                crc.update(bytes, offset, length);
-                yield (int) crc.getValue();
-            }
-        };
-    }
-
-    /** MurmurHash2 with the seed that Kafka's Java client uses. */
-    private static int murmur2(byte[] bytes, int offset, int length) {
-        int multiplier = 0x5bd1e995;
-        int hash = 0x9747b28c ^ length;
-        int tail = offset + (length & ~3);
-        for (int at = offset; at < tail; at += 4) {
-            int word = littleEndian(bytes, at, 4) * multiplier;
-            hash = (hash * multiplier) ^ ((word ^ (word >>> 24)) * multiplier);
+        if (partitioner == Partitioner.NONE) {
+            throw new IllegalArgumentException("a key of this topic may be in any partition");
         }
-        if ((length & 3) != 0) {
-            hash = (hash ^ littleEndian(bytes, tail, length & 3)) * multiplier;
+        try {
+            return partitioner.hash(bytes, offset, length);
+        } catch (RuntimeException _) {
+            // A job's own hash may not expect a malformed key, which must not end every worker that reads it.
+            return 0;
         }
-        hash = (hash ^ (hash >>> 13)) * multiplier;
-        return hash ^ (hash >>> 15);
-    }
-
-    private static int littleEndian(byte[] bytes, int at, int count) {
-        int word = 0;
-        for (int i = 0; i < count; i++) {
-            word |= (bytes[at + i] & 0xFF) << (8 * i);
-        }
-        return word;
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -40,7 +39,7 @@ public sealed interface Response {
     @Case(8)
     record Owners(
             @Field(1) String instance,
-            @Field(2) Partitioner partitioner,
+            @Field(2) String partitioner,
             @Field(3) int partitions,
             @Field(4) List<Grant.Source> owners)
             implements Response {}

@@ -57,7 +57,6 @@ record Shape(WireType wireType, BiConsumer<Object, ByteWriter> writer, Function<
         return switch (type) {
             case ParameterizedType list
             when list.getRawType() == List.class -> listOf(of(list.getActualTypeArguments()[0]));
-            case Class<?> plain when plain.isEnum() && isPublicApi(plain) -> namedEnumOf(plain);
             case Class<?> plain when plain.isEnum() -> enumOf(plain);
             case Class<?> plain when plain.isAnnotationPresent(Inline.class) -> RecordShape.inline(plain);
             case Class<?> plain when plain.isRecord() -> RecordShape.of(plain);
@@ -106,20 +105,6 @@ record Shape(WireType wireType, BiConsumer<Object, ByteWriter> writer, Function<
                     }
                     return Collections.unmodifiableList(list);
                 });
-    }
-
-    private static boolean isPublicApi(Class<?> type) {
-        return type.getName().startsWith("dev.tidewater.api.");
-    }
-
-    /** The public API knows nothing of {@link Case}, but its names are as fixed as numbers are. */
-    private static Shape namedEnumOf(Class<?> type) {
-        Map<Object, Object> byName = new HashMap<>();
-        Stream.of(type.getEnumConstants()).forEach(constant -> byName.put(((Enum<?>) constant).name(), constant));
-        return new Shape(
-                WireType.BYTES,
-                (value, out) -> STRING.write(((Enum<?>) value).name(), out),
-                in -> known(byName, STRING.read(in), type));
     }
 
     private static Shape enumOf(Class<?> type) {

@@ -83,7 +83,7 @@ public final class Worker {
         this.controllers = List.copyOf(controllers);
         this.onDismissed = onDismissed;
         this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
-        this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
+        this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers).knowing(job);
     }
 
     /** @param onDismissed runs when the job has released this worker and nobody needs its state any more */

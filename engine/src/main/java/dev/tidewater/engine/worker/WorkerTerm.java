@@ -198,6 +198,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                         .toList());
         parts.onTick(this::tickRanges);
         parts.onTick(inputs::watchEnds);
+        parts.onTick(inputs.placements()::tick).reporting(inputs.placements()::problems);
         parts.onTick(clock::tick);
         parts.onTick(clockPoll::tick);
         parts.onTick(pulse::tick);

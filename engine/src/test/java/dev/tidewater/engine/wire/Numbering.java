@@ -123,8 +123,7 @@ final class Numbering {
     private void visitEnum(Class<?> type) {
         for (java.lang.reflect.Field constant : type.getFields()) {
             if (constant.isEnumConstant()) {
-                Case numbered = constant.getAnnotation(Case.class);
-                add(type, numbered == null ? constant.getName() : numbered.value(), constant.getName());
+                add(type, constant.getAnnotation(Case.class).value(), constant.getName());
             }
         }
     }

@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** What can be done with savepoints given only the store, so also when their job is gone. Every call blocks. */
 public final class StoredSavepoints {
@@ -114,8 +115,14 @@ public final class StoredSavepoints {
                     + inputs.stream().map(Savepoint.Input::stage).toList());
         }
         Savepoint.Input input = named.getFirst();
-        Partitioner partitioner =
-                savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
+        String hash = savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
+        Partitioner partitioner = Stream.concat(Partitioner.known().stream(), Stream.of(Partitioner.NONE))
+                .filter(known -> known.name().equals(hash))
+                .findAny()
+                .orElseThrow(
+                        () -> new ProblemException(
+                                "topic " + input.topic() + " is partitioned by " + hash
+                                        + ", which only the job's code has. Copy its unread records with a producer that has that hash"));
         SavedPositions saved = new SavedPositions(savepoint, savepoint.inputs().indexOf(input));
         boolean timed = savepoint.writers().getLast().hasEventTimeIn(input.stage());
         return UnreadCopy.run(

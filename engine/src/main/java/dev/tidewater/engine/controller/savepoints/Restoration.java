@@ -7,7 +7,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.storage.Site;
-import dev.tidewater.engine.controller.tables.TableLoads;
+import dev.tidewater.engine.controller.tables.InputProbe;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;
@@ -70,7 +70,7 @@ public final class Restoration {
             Origin origin,
             JobTopology layout,
             List<Log.Extent> extents,
-            TableLoads tables,
+            InputProbe probe,
             Runnable then) {
         Ports ports = context.ports();
         Consumer<String> refuse = why ->
@@ -99,7 +99,7 @@ public final class Restoration {
                                         keepTimeless(context, savepoint, layout, found.modes());
                                         then.run();
                                     });
-                            Consumer<Starts.Found> begin = found -> tables.prepare(
+                            Consumer<Starts.Found> begin = found -> probe.prepare(
                                     found.applyTo(layout),
                                     extents,
                                     stage -> found.modes().get(stage) != StageStart.Mode.RESUME,

@@ -140,7 +140,7 @@ public final class StatusBuilder {
                         tenure.range(),
                         state.member(tenure.owner()).address()))
                 .toList();
-        return new Response.Owners(state.layout().instance(), partitioner, partitions, owners);
+        return new Response.Owners(state.layout().instance(), partitioner.name(), partitions, owners);
     }
 
     public JobStatus status() {

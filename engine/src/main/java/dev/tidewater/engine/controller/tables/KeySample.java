@@ -3,6 +3,8 @@ package dev.tidewater.engine.controller.tables;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.keyspace.EarlierCounts;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.MisplacedKeys;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
@@ -12,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,17 +23,49 @@ import java.util.stream.IntStream;
  * The first distinct keys of each partition of an input. They are its oldest, so they show whether the topic has gained partitions: a
  * growth moves at least half of all keys.
  */
-public record KeySample(int partitions, List<Key> keys) {
+record KeySample(int partitions, List<Key> keys) {
     private static final int KEYS_PER_PARTITION = 128;
-
-    /** For a partition that has few keys and a long history. */
-    private static final int MAX_RECORDS_PER_PARTITION = 100_000;
 
     private static final int READ_BYTES = 128 << 10;
 
+    /** How much a sample may cost. The limit on records is for a partition that has few keys and a long history. */
+    enum Effort {
+        /** For a table, which would be loaded wrongly if a growth were missed. */
+        THOROUGH(Integer.MAX_VALUE, 100_000, Integer.MAX_VALUE),
+        /** For a stream, whose workers report what this misses. */
+        QUICK(16, 2_000, 3);
+
+        private final int partitions;
+        private final int recordsPerPartition;
+        private final int retries;
+
+        Effort(int partitions, int recordsPerPartition, int retries) {
+            this.partitions = partitions;
+            this.recordsPerPartition = recordsPerPartition;
+            this.retries = retries;
+        }
+    }
+
     /** A key, and the partition in which it was found. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    public record Key(byte[] bytes, int partition) {}
+    record Key(byte[] bytes, int partition) {}
+
+    /** The known hash that explains its misplaced keys, if that also fits more of all its keys than the given one does. */
+    Optional<Partitioner> betterThan(Partitioner partitioner) {
+        MisplacedKeys misplaced = new MisplacedKeys(partitions);
+        keys.stream()
+                .filter(key -> !isPlacedBy(partitioner, key))
+                .forEach(key -> misplaced.add(key.bytes(), 0, key.bytes().length, key.partition()));
+        return misplaced.explanation().filter(other -> placedBy(other) > placedBy(partitioner));
+    }
+
+    long placedBy(Partitioner partitioner) {
+        return keys.stream().filter(key -> isPlacedBy(partitioner, key)).count();
+    }
+
+    private boolean isPlacedBy(Partitioner partitioner, Key key) {
+        return Keys.partition(partitioner, key.bytes(), 0, key.bytes().length, partitions) == key.partition();
+    }
 
     /** Whether its misplaced keys are where fewer partitions would put them. With another partitioner only about half would be. */
     boolean showsGrowth(Partitioner partitioner) {
@@ -48,26 +83,38 @@ public record KeySample(int partitions, List<Key> keys) {
     }
 
     /** @param extents one for each of the partitions */
-    public static void take(
-            LeaderContext context, List<Partition> partitions, List<Log.Extent> extents, Consumer<KeySample> then) {
-        new Sampling(context, partitions, extents, then).begin(0);
+    static void take(
+            LeaderContext context,
+            List<Partition> partitions,
+            List<Log.Extent> extents,
+            Effort effort,
+            Consumer<KeySample> then) {
+        new Sampling(context, partitions, extents, effort, then).begin(0);
     }
 
     private static final class Sampling {
         private final LeaderContext context;
         private final List<Partition> partitions;
         private final List<Log.Extent> extents;
+        private final Effort effort;
         private final Consumer<KeySample> then;
         private final Backoff backoff;
         private final List<Key> keys = new ArrayList<>();
         private final Set<ByteBuffer> seen = new HashSet<>();
         private int recordsRead;
+        private int partitionsBegun;
+        private int retries;
 
         Sampling(
-                LeaderContext context, List<Partition> partitions, List<Log.Extent> extents, Consumer<KeySample> then) {
+                LeaderContext context,
+                List<Partition> partitions,
+                List<Log.Extent> extents,
+                Effort effort,
+                Consumer<KeySample> then) {
             this.context = context;
             this.partitions = partitions;
             this.extents = extents;
+            this.effort = effort;
             this.then = then;
             this.backoff = new Backoff(context.ports().loop());
         }
@@ -75,7 +122,8 @@ public record KeySample(int partitions, List<Key> keys) {
         void begin(int from) {
             seen.clear();
             recordsRead = 0;
-            IntStream.range(from, partitions.size())
+            int until = partitionsBegun++ < effort.partitions ? partitions.size() : from;
+            IntStream.range(from, until)
                     .filter(index ->
                             extents.get(index).start() < extents.get(index).end())
                     .findFirst()
@@ -101,19 +149,24 @@ public record KeySample(int partitions, List<Key> keys) {
                         }
                     }
                     case Result.Failed<Records> failed
-                    when failed.fault() == Result.Fault.TRIMMED ->
+                    when failed.fault() == Result.Fault.TRIMMED && spendRetry() ->
                         backoff.<Log.Extent>persist(
                                 answer ->
                                         log.extent(partition, context.obstacle().watching("create the job", answer)),
                                 extent -> read(index, extent.start()));
                     case Result.Failed<Records> failed
-                    when failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.REFUSED -> {
+                    when (failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.REFUSED)
+                            && spendRetry() -> {
                         context.obstacle().noteIfFailed("read the first records of " + partition, failed);
                         backoff.retry(failed.detail(), () -> read(index, offset));
                     }
                     case Result.Failed<Records> _ -> begin(index + 1);
                 }
             });
+        }
+
+        private boolean spendRetry() {
+            return retries++ < effort.retries;
         }
 
         /** Returns whether it wants more. */
@@ -125,7 +178,7 @@ public record KeySample(int partitions, List<Key> keys) {
                 }
             }
             recordsRead += records.count();
-            return seen.size() < KEYS_PER_PARTITION && recordsRead < MAX_RECORDS_PER_PARTITION;
+            return seen.size() < KEYS_PER_PARTITION && recordsRead < effort.recordsPerPartition;
         }
     }
 }

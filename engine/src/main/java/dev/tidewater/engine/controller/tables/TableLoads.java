@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.tables;
 
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -15,15 +14,12 @@ import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.protocol.client.Client;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives a {@link TableLoad} to each table that a job which is being created will read from its start. */
-public final class TableLoads {
+final class TableLoads {
     private static final Logger LOG = LoggerFactory.getLogger(TableLoads.class);
 
     private final LeaderContext context;
@@ -32,12 +28,7 @@ public final class TableLoads {
     private final Consumer<String> onRefused;
     private final long startedMillis;
 
-    /**
-     * It must be made before Kafka is asked where the inputs end.
-     *
-     * @param acceptedTopics those whose old rows an operator has said to load, even if they may have been deleted
-     */
-    public TableLoads(
+    TableLoads(
             LeaderContext context,
             List<String> acceptedTopics,
             Consumer<String> onWaiting,
@@ -50,28 +41,10 @@ public final class TableLoads {
                 context.ports().loop().wallMillis(), context.ports().log().nowMillis());
     }
 
-    /**
-     * Goes on only if the job may start.
-     *
-     * @param extents by partition id
-     * @param startsAfresh which stages read their topics from the start
-     */
-    public void prepare(
-            JobTopology topology, List<Log.Extent> extents, IntPredicate startsAfresh, Consumer<JobTopology> then) {
-        List<Stage<?, ?>> stages = context.job().stages();
-        OptionalInt next = IntStream.range(0, stages.size())
-                .filter(startsAfresh)
-                .filter(stage -> stages.get(stage).readsTable())
-                .findFirst();
-        if (next.isEmpty()) {
-            then.accept(topology);
-            return;
-        }
-        IntPredicate left = startsAfresh.and(stage -> stage > next.getAsInt());
-        new OfStage(topology, next.getAsInt(), prepared -> prepare(prepared, extents, left, then))
-                .start(topology.partitionsOf(next.getAsInt())
-                        .mapToObj(extents::get)
-                        .toList());
+    /** Goes on only if the job may start. */
+    void prepare(
+            JobTopology topology, int stage, List<Log.Extent> extents, KeySample sample, Consumer<JobTopology> then) {
+        new OfStage(topology, stage, then).start(extents, sample);
     }
 
     private final class OfStage implements PreloadWriter.Listener {
@@ -91,33 +64,26 @@ public final class TableLoads {
             this.then = then;
         }
 
-        void start(List<Log.Extent> extents) {
-            if (stage.partitioner() == Partitioner.NONE
-                    || partitions.size() == 1
+        void start(List<Log.Extent> extents, KeySample sample) {
+            if (!sample.showsGrowth(stage.partitioner())
                     || !extents.stream().allMatch(extent -> PreloadOffsets.canHold(partitions.size(), extent.end()))) {
                 onWritten(List.of());
                 return;
             }
-            KeySample.take(context, partitions, extents, sample -> {
-                if (!sample.showsGrowth(stage.partitioner())) {
-                    onWritten(List.of());
-                    return;
-                }
-                if (!topology.has(Feature.GROWN_TABLES)) {
-                    onRefused("topic " + stage.input()
-                            + " has gained partitions, and loading such a table takes feature level "
-                            + Feature.GROWN_TABLES.level() + ". Start the job without --feature-level");
-                    return;
-                }
-                LOG.info(
-                        "Topic {} has gained partitions, so its older rows are sorted by their present ones",
-                        stage.input());
-                if (context.state().chosenInstance().isEmpty()) {
-                    // A later leader then finds the files of this attempt among its own garbage.
-                    context.decisions().decide(new ControlEvent.InstanceChosen(topology.instance()));
-                }
-                context.decisions().whenDurable(this::write);
-            });
+            if (!topology.has(Feature.GROWN_TABLES)) {
+                onRefused("topic " + stage.input()
+                        + " has gained partitions, and loading such a table takes feature level "
+                        + Feature.GROWN_TABLES.level() + ". Start the job without --feature-level");
+                return;
+            }
+            LOG.info(
+                    "Topic {} has gained partitions, so its older rows are sorted by their present ones",
+                    stage.input());
+            if (context.state().chosenInstance().isEmpty()) {
+                // A later leader then finds the files of this attempt among its own garbage.
+                context.decisions().decide(new ControlEvent.InstanceChosen(topology.instance()));
+            }
+            context.decisions().whenDurable(this::write);
         }
 
         private void write() {

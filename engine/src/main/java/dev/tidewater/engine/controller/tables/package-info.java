@@ -1,5 +1,7 @@
 /**
- * Prepares the load of a table whose topic has gained partitions, before the job is created. Such a topic has a key's older records on
+ * Samples a job's inputs before it is created, to find another client's partitioner or a table whose topic has gained partitions.
+ *
+ * <p>Such a topic has a key's older records on
  * one partition and its newer ones on another. The controller sorts the older part of the topic by its keys' present partitions, and each
  * range reads its share of that before it reads Kafka.
  */

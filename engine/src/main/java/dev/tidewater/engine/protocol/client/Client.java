@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol.client;
 
+import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Address;
@@ -21,6 +22,7 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,8 @@ public final class Client {
     private final Map<String, Routes> routes = new HashMap<>();
 
     private String instance = "";
+
+    private final List<Partitioner> partitioners = new ArrayList<>(Partitioner.known());
 
     /** The job that the routes are of. */
     private Optional<JobId> routedJob = Optional.empty();
@@ -147,6 +151,12 @@ public final class Client {
                 result -> then.accept(result.map(Response.Decided::verdict)));
     }
 
+    /** Lets it read the keys of stages that have partitioners of their own. */
+    public Client knowing(Job job) {
+        job.stages().forEach(stage -> partitioners.add(stage.partitioner()));
+        return this;
+    }
+
     /** Begins a savepoint. If this fails, it may or may not have been begun. */
     public void save(String label, Consumer<Result<Response.Saves>> then) {
         save(label, false, then);
@@ -196,8 +206,16 @@ public final class Client {
                         instance = owners.instance();
                     }
                     routedJob = asking;
+                    Optional<Partitioner> partitioner = partitioners.stream()
+                            .filter(each -> each.name().equals(owners.partitioner()))
+                            .findFirst();
+                    if (partitioner.isEmpty()) {
+                        then.accept("this client lacks the partitioner " + owners.partitioner()
+                                + "; ask one of the job's nodes");
+                        return;
+                    }
                     Routes known = routes.computeIfAbsent(
-                            read.stage(), _ -> new Routes(owners.partitioner(), owners.partitions(), new HashMap<>()));
+                            read.stage(), _ -> new Routes(partitioner.get(), owners.partitions(), new HashMap<>()));
                     known.owners().put(known.partitionOf(read.key()), owners.owners());
                     then.accept("the key's range has no owner now");
                 }

@@ -5,6 +5,7 @@ public enum InputProblem implements ProblemCode {
     INPUT_DAMAGED,
     INPUT_GAP,
     INPUT_GREW,
+    INPUT_MISPLACED,
     INPUT_RECREATED,
     INPUT_TRIMMED,
     INPUT_TRUNCATED,

@@ -4,7 +4,6 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
@@ -311,8 +310,8 @@ public record JobSchema(
     }
 
     /** How a stage divides its keys among partitions, unless it reads an internal topic. */
-    public Optional<Partitioner> partitionerOf(String name) {
-        return sourceOf(name).map(source -> Partitioner.valueOf(source.group(2)));
+    public Optional<String> partitionerOf(String name) {
+        return sourceOf(name).map(source -> source.group(2));
     }
 
     private Optional<String> topicOf(String name) {
@@ -375,7 +374,8 @@ public record JobSchema(
                         .formatted(
                                 stage.input(),
                                 job.sendersTo(stage).stream().map(Stage::name).toList())
-                : "reads %s partitioned by %s".formatted(stage.input(), stage.partitioner());
+                : "reads %s partitioned by %s"
+                        .formatted(stage.input(), stage.partitioner().name());
         return new StageSchema(
                 stage.name(),
                 source + (job.hasEventTime(stage) ? ", with" : ", without") + " event time"

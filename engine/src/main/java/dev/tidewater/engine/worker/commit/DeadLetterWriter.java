@@ -35,7 +35,7 @@ public final class DeadLetterWriter {
 
     /** The usual cause is a producer built on librdkafka, whose default is not the Java client's. */
     public String misplaced() {
-        return "its key belongs in another partition by " + stage.partitioner()
+        return "its key belongs in another partition by " + stage.partitioner().name()
                 + "; partitionedBy(...) must name the producer's partitioner";
     }
 

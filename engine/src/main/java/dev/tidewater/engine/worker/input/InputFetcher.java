@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.CoverageMark;
@@ -78,6 +79,7 @@ public final class InputFetcher {
     private final TombstoneGuard tombstones;
     private final DeletedRows deletedRows;
     private final PreloadReader preloads;
+    private final PlacementWatches placements;
     private IntPredicate takesTombstones = _ -> false;
     private IntPredicate needsWholeBacklog = _ -> false;
     private JobTopology layout;
@@ -125,6 +127,7 @@ public final class InputFetcher {
                 (partition, failed) ->
                         queues.getOrDefault(partition, List.of()).forEach(queue -> onFailure(queue, failed)),
                 onInput);
+        this.placements = new PlacementWatches(ports.loop());
         this.preloads = new PreloadReader(ports, settings.blockBytes());
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
@@ -162,6 +165,15 @@ public final class InputFetcher {
     /** The latest that this term has been told. */
     public JobTopology layout() {
         return layout;
+    }
+
+    public PlacementWatches placements() {
+        return placements;
+    }
+
+    public PlacementWatch placementOf(Stage<?, ?> stage, int partition) {
+        return placements.of(
+                stage, layout.inputs().get(layout.stageOf(partition)).partitions());
     }
 
     public InputQueue open(Range range, long offsetHint) {

@@ -29,6 +29,7 @@ import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.PlacementWatch;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
@@ -59,6 +60,7 @@ public final class RangeProcessor {
     private final RangeState state;
     private final RangeCache cache;
     private final RangeKeys keys;
+    private final PlacementWatch placement;
     private final CallWindow window;
     private final LoadMeter load;
     private final Blockage blockage;
@@ -95,6 +97,7 @@ public final class RangeProcessor {
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
         this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
+        this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
@@ -381,6 +384,7 @@ public final class RangeProcessor {
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
+            placement.onPlaced();
             window.endTurn(key, false);
         }
         return done;
@@ -409,7 +413,13 @@ public final class RangeProcessor {
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
-        return input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
+        boolean rejected =
+                input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
+        if (rejected) {
+            placement.onMisplaced(
+                    batch.records(), index, siteOfHead().partition().index());
+        }
+        return rejected;
     }
 
     /** Returns whether to go on. */
