@@ -45,6 +45,7 @@ public final class Echo implements JobProvider {
                 .takingTombstones()
                 .writing(echoes)
                 .deadLetters("rejects")
+                .answering((_, state) -> JSON.encode(state.state(LAST).orElse(new Seen(0, ""))))
                 .process((key, value, context) -> {
                     Seen seen =
                             new Seen(context.state(LAST).orElse(new Seen(0, "")).number() + 1, value);

@@ -115,6 +115,7 @@ class ForeignInputsIT {
             awaitOffset(cluster, COMPACTED, end(admin, "compacted"));
             awaitEchoes();
             assertThat(cluster.status().problems()).isEmpty();
+            assertThat(cluster.run("get", "unseen").succeeds()).as("a read by the job's own hash").contains("number");
             assertThat(kafka.read("rejects")).isEmpty();
             assertThat(compressionsOnDisk()).containsExactlyInAnyOrderElementsOf(COMPRESSIONS);
         }
