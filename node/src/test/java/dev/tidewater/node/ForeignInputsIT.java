@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidewater.adapters.transport.FreePorts;
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.node.document.Status;
@@ -116,7 +116,9 @@ class ForeignInputsIT {
             awaitOffset(cluster, COMPACTED, end(admin, "compacted"));
             awaitEchoes();
             assertThat(cluster.status().problems()).isEmpty();
-            assertThat(cluster.run("get", "unseen").succeeds()).as("a read by the job's own hash").contains("number");
+            assertThat(cluster.run("get", "unseen").succeeds())
+                    .as("a read by the job's own hash")
+                    .contains("number");
             assertThat(kafka.read("rejects")).isEmpty();
             assertThat(compressionsOnDisk()).containsExactlyInAnyOrderElementsOf(COMPRESSIONS);
             requireWholeCopiesOf("piped");
