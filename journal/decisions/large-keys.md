@@ -10,7 +10,8 @@ Heap dumps of one such worker showed where keys were held. Each figure is from o
 | The first and last name of each state, in the same roots | 128 MB for 3,000 timers of 200 kB | Short bounds that are slightly wider |
 | Each range's commit buffer, which kept its largest size | 48 MB in 16 ranges | It is dropped after a commit that large groups have filled |
 
-The first two changes brought both timer jobs through a kill, with each timer fired once. The live arrays were 165 MB with keys of 10 kB, and at most 298 MB with keys of 200 kB. The last two were found in those dumps.
+The first two changes brought both timer jobs through a kill, with each timer fired once. The live arrays were 165 MB with keys of 10 kB, and 298 MB before the kill and 263 MB after it with keys of 200 kB.
+The last two changes were found in those dumps, and lowered them to 179 MB and 119 MB. The keys were mostly one repeated byte, so they compressed well on disk.
 It had been reported that 3,000 keys of 200 kB exhaust the heap of `f82a90be` with no timers. That did not happen in the one run just before these changes, so their effect on it is not shown.
 
 **Not one timer for each key group.** That is the simplest bound in bytes, but with keys of 200 kB it is 400 MB in 16 ranges, since the horizon is a name too. So a large timer is read once to learn its time, and again when it is next.
