@@ -7,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
@@ -349,6 +350,30 @@ class GrownTableTest {
             assertThat(counts()).hasSize(KEYS).containsOnly(1L);
             assertRowsAreRight();
             assertThat(only("late").extent().end()).isZero();
+        }
+    }
+
+    @Nested
+    class AStageThatCallsAService extends Past {
+        private static final Service<String, String> ECHO = Service.of("echo", request -> request);
+
+        AStageThatCallsAService() {
+            super(topic(ROWS)
+                    .readingTable()
+                    .writing(COUNTS)
+                    .process(
+                            (key, row, context) -> context.emit(COUNTS, context.call(ECHO, key), Long.parseLong(row))));
+        }
+
+        @Test
+        void waitsForTheAnswersOfOlderRowsTogether() {
+            new SteadyServices(cluster).answerAfter(Duration.ofSeconds(2));
+            grow(4);
+            write(_ -> true, 1L);
+            grow(6);
+            startOneWorker();
+
+            assertThat(counts()).hasSize(KEYS);
         }
     }
 
