@@ -1,5 +1,8 @@
 package dev.tidewater.api.flow;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.Codec;
 import java.time.Duration;
 import java.util.Optional;
@@ -89,9 +92,8 @@ public final class KeyedFlow<K, V> {
     }
 
     /**
-     * Joins each record with what the table holds when the record arrives. That is quick and needs no event time, but
-     * which of two nearly simultaneous records arrives first is a race. A new job's first records wait until
-     * the table has all the rows that its topic holds by then.
+     * Joins each record with its key's row, and needs no event time. A new job loads the table first. After that a record waits until
+     * the table has caught up with it. If the job is behind, the record sees the last change whose Kafka timestamp is not after its own.
      *
      * @param joiner is given an empty row if the table has none for the key, so that no record is lost unseen
      */
@@ -106,18 +108,15 @@ public final class KeyedFlow<K, V> {
         }
         ToLongFunction<T> timeField = both.inTimeOrder ? table.timing().field() : null;
         boolean ordersTombstones = timeField != null && table.timing().hasTombstones();
+        Name claimed = route.pipeline().claim(name);
+        Branches<K, R> results = new Branches<>();
+        TableJoin<K, V, T, R> operator = new TableJoin<>(claimed, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, joiner, results);
+        Flow<K, R> joined = both.attach(claimed, operator, results, null);
         if (both.inTimeOrder) {
             table.needEveryChange();
         } else {
-            route.feeds()
-                    .forEach(stream ->
-                            changes.route.feeds().forEach(rows -> stream.stage().startAfter(rows.stage())));
+            joined.stage().lookUp(operator.asLookup(startAfter(changes.route)));
         }
-        Flow<K, R> joined = both.attach(
-                name,
-                null,
-                (named, next) -> new TableJoin<>(
-                        named, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, joiner, next));
         joined.stage()
                 .joinsStreamFrom(
                         route.feeds().stream().<StagePlan<?, ?>>map(Feed::stage).toList());
@@ -157,7 +156,19 @@ public final class KeyedFlow<K, V> {
             String text, @Nullable Codec<R> resultCodec, BiFunction<Name, Sink<K, R>, Operator<K, V>> make) {
         Name name = route.pipeline().claim(text);
         Branches<K, R> results = new Branches<>();
-        Operator<K, V> operator = make.apply(name, results);
+        return attach(name, make.apply(name, results), results, resultCodec);
+    }
+
+    /** Has a new job load a table before it reads the sources of these records. */
+    private TableLookup.Sides startAfter(Route<K, ?> table) {
+        List<String> waiting = new ArrayList<>();
+        for (Feed<K, V> stream : route.feeds()) {
+            table.feeds().forEach(rows -> stream.stage().startAfter(rows.stage(), waiting));
+        }
+        return new TableLookup.Sides(route.senders(), table.senders(), List.copyOf(waiting), route.sharesKeyOrderWith(table));
+    }
+
+    private <R> Flow<K, R> attach(Name name, Operator<K, V> operator, Branches<K, R> results, @Nullable Codec<R> resultCodec) {
         StagePlan<K, ?> stage =
                 route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
         return new Flow<>(

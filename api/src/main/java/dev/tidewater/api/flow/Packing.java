@@ -26,6 +26,11 @@ final class Packing {
         return new ListCodec<>(codec);
     }
 
+    /** Whether these are the bytes of an {@link Either.Right}. */
+    static boolean isRight(byte[] bytes, int offset, int length) {
+        return length > 0 && bytes[offset] == 1;
+    }
+
     private static byte[] tagged(boolean tag, byte[] value) {
         return ByteBuffer.allocate(1 + value.length)
                 .put((byte) (tag ? 1 : 0))

@@ -1,5 +1,7 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.Partitioner;
+import java.util.stream.Stream;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
@@ -54,7 +56,14 @@ record Route<K, V>(
                 pipeline, both, null, keyCodec, Packing.either(requireValueCodec(), other.requireValueCodec(), sides));
     }
 
-    private List<String> senders() {
+    /** Whether all of a key's records, of both routes, come from that same key of one stage. */
+    boolean sharesKeyOrderWith(Route<K, ?> other) {
+        StagePlan<?, ?> stage = feeds.get(0).stage();
+        return stage.settings().partitioner() != Partitioner.NONE
+                && Stream.concat(feeds.stream(), other.feeds.stream()).allMatch(feed -> feed.keepsKey() && feed.stage().equals(stage));
+    }
+
+    List<String> senders() {
         return feeds.stream().map(feed -> feed.stage().settings().name()).toList();
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.OnFailure;
@@ -82,13 +83,22 @@ final class StagePlan<K, V> {
         senders.stream().filter(sender -> !stream.contains(sender)).forEach(onlyRows::add);
     }
 
-    /** Has the sources of this stage's results wait for another stage, except one that the other needs. */
-    void startAfter(StagePlan<?, ?> other) {
-        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(sender -> sender.startAfter(other));
+    /**
+     * Has the sources of this stage's results wait for another stage, except one that the other needs.
+     *
+     * @param waiting gains their names
+     */
+    void startAfter(StagePlan<?, ?> other, List<String> waiting) {
+        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(sender -> sender.startAfter(other, waiting));
         if (senders.isEmpty() && !other.needs(this)) {
-            awaited.add(other);
+            awaited.add(other); waiting.add(settings().name());
             builder.startingAfter(other.settings().name());
         }
+    }
+
+    @SuppressWarnings("unchecked") // The stage was made for this join, and reads its values.
+    void lookUp(TableLookup<K, ?> lookup) {
+        builder.lookingUp((TableLookup<K, V>) lookup);
     }
 
     private boolean needs(StagePlan<?, ?> other) {

@@ -1,5 +1,7 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -51,6 +53,32 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         this.heldChanges = new MapSpec<>(name.state("held-changes"), Position.CODEC, Codecs.BOOLEAN);
         this.joiner = joiner;
         this.next = next;
+    }
+
+    /** Lets the engine choose the version of the row that a record sees. */
+    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides) {
+        return new TableLookup<>() {
+            @Override
+            public TableLookup.Sides sides() {
+                return sides;
+            }
+
+            @Override
+            public boolean isChange(byte[] bytes, int offset, int length) {
+                return Packing.isRight(bytes, offset, length);
+            }
+
+            @Override
+            public Either<V, Optional<T>> currentRow(KeyState state) {
+                return new Either.Right<>(state.state(row).orElse(Optional.empty()));
+            }
+
+            @Override
+            public void join(K key, Either<V, Optional<T>> event, Either<V, Optional<T>> version, Context context) {
+                V record = ((Either.Left<V, Optional<T>>) event).value();
+                next.accept(key, joiner.apply(record, ((Either.Right<V, Optional<T>>) version).value()), context);
+            }
+        };
     }
 
     @Override

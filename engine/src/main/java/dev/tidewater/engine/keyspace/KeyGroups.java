@@ -20,6 +20,11 @@ public final class KeyGroups {
         return (hash + WIDTH / 2) / WIDTH * WIDTH;
     }
 
+    /** Whether a slice has only a part of some group. */
+    public static boolean isCutBy(Slice slice) {
+        return slice.from() % WIDTH != 0 || slice.until() % WIDTH != 0;
+    }
+
     /** A key whose hash is in the grain. A job may use the same key, since timers have cell names of their own. */
     public static byte[] keyOf(int grain) {
         return KEYS[grain];

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Records;
@@ -13,14 +16,21 @@ import java.util.List;
  * <pre>
  * 1, timestamp, the job's value
  * 2, any number of (partition, from, until, watermark)
+ * 3, timestamp, {@link SourceTime}, the job's value
+ * 4, any number of (partition, from, hashes after until, progress)
  * </pre>
+ *
+ * <p>The last two are only in topics on the way to a join. Marks of progress are frequent, so they are varints, and each time is
+ * written as the bits in which it differs from the one before.
  */
 public final class Envelope {
-    /** What comes before the job's value. */
+    /** What comes before the job's value, unless it is on the way to a join. */
     public static final int HEADER_BYTES = 1 + Long.BYTES;
 
     private static final byte EVENT = 1;
     private static final byte MARKS = 2;
+ private static final byte SOURCED_EVENT = 3;
+ private static final byte PROGRESS = 4;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private Envelope() {}
@@ -31,6 +41,25 @@ public final class Envelope {
                 .putLong(timestampMillis)
                 .put(value)
                 .array();
+    }
+
+    public static byte[] ofEvent(long timestampMillis, SourceTime source, byte[] value) {
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + SourceTime.BYTES + value.length);
+        return source.writeTo(out.put(SOURCED_EVENT).putLong(timestampMillis)).put(value).array();
+    }
+
+    public static byte[] ofProgress(List<RangeWatermark> marks) {
+        ByteWriter out = new ByteWriter(16 + 6 * marks.size()).writeByte(PROGRESS);
+        long previous = 0;
+        for (RangeWatermark mark : marks) {
+            Range range = mark.range();
+            out.writeVarLong(range.partition())
+                    .writeVarLong(range.slice().from())
+                    .writeVarLong(Keys.HASH_LIMIT - range.slice().until())
+                    .writeVarLong(mark.watermark() ^ previous);
+            previous = mark.watermark();
+        }
+        return out.toArray();
     }
 
     public static byte[] ofMarks(List<RangeWatermark> marks) {
@@ -46,7 +75,27 @@ public final class Envelope {
     }
 
     public static boolean holdsEvent(Records records, int index) {
-        return records.valueLengths()[index] >= HEADER_BYTES && kindOf(records, index) == EVENT;
+        return headerBytes(records, index) > 0;
+    }
+
+    /** What comes before the job's value, or 0 if the record holds none. */
+    public static int headerBytes(Records records, int index) {
+        int length = records.valueLengths()[index];
+        if (length >= HEADER_BYTES && kindOf(records, index) == EVENT) {
+            return HEADER_BYTES;
+        }
+        int sourced = HEADER_BYTES + SourceTime.BYTES;
+        return length >= sourced && kindOf(records, index) == SOURCED_EVENT ? sourced : 0;
+    }
+
+    public static SourceTime sourceOf(Records records, int index) {
+        return headerBytes(records, index) > HEADER_BYTES
+                ? SourceTime.readFrom(ByteBuffer.wrap(records.data(), records.valueStarts()[index] + HEADER_BYTES, SourceTime.BYTES))
+                : SourceTime.UNKNOWN;
+    }
+
+    public static boolean holdsProgress(Records records, int index) {
+        return records.keyLengths()[index] < 0 && records.valueLengths()[index] > 0 && kindOf(records, index) == PROGRESS;
     }
 
     public static boolean holdsMarks(Records records, int index) {
@@ -63,6 +112,18 @@ public final class Envelope {
         List<RangeWatermark> marks = new ArrayList<>();
         while (in.hasRemaining()) {
             marks.add(new RangeWatermark(new Range(in.getInt(), new Slice(in.getInt(), in.getInt())), in.getLong()));
+        }
+        return marks;
+    }
+
+    static List<RangeWatermark> progressOf(Records records, int index) {
+        ByteReader in = new ByteReader(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
+        List<RangeWatermark> marks = new ArrayList<>();
+        long millis = 0;
+        while (in.remaining() > 0) {
+            Range range = new Range(in.readVarInt(), new Slice(in.readVarInt(), Keys.HASH_LIMIT - in.readVarInt()));
+            millis ^= in.readVarLong();
+            marks.add(new RangeWatermark(range, millis));
         }
         return marks;
     }

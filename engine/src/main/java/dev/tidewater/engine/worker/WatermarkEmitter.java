@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import java.util.Objects;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
 /**
  * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
  * output like any other, so it is published exactly once, behind all that its range has emitted.
+ *
+ * <p>Topics on the way to a join get marks of progress in the same way.
  *
  * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
  * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
@@ -41,14 +44,31 @@ final class WatermarkEmitter {
     private final List<Feed> feeds = new ArrayList<>();
     private final long repeatNanos;
 
-    /** One internal topic, with what it was last told. */
+    /** What a mark tells of its range. */
+    private enum Kind {
+        WATERMARK,
+        PROGRESS;
+
+        long of(RangeProcessor range) {
+            if (this == WATERMARK) {
+                return range.firedThrough();
+            }
+            return Objects.requireNonNull(range.progress()).deliveredMillis();
+        }
+
+        byte[] encode(List<RangeWatermark> marks) {
+            return this == WATERMARK ? Envelope.ofMarks(marks) : Envelope.ofProgress(marks);
+        }
+    }
+
+    /** One internal topic, with the marks of one kind that it was last told. */
     private static final class Feed {
         /** The partitions of the stages that write to it. */
         final BitSet senders = new BitSet();
 
-        final JobTopology.Input input;
+        final Kind kind; final JobTopology.Input input;
 
-        /** Whether its stage or a later one has timers. */
+        /** Whether a join, or the timers of its stage or a later one, wait for the marks. */
         final boolean isAwaited;
 
         List<RangeWatermark> sent = List.of();
@@ -60,7 +80,7 @@ final class WatermarkEmitter {
 
         long nextPartNanos;
 
-        Feed(IntStream senders, JobTopology.Input input, boolean isAwaited, long nowNanos) {
+        Feed(Kind kind, IntStream senders, JobTopology.Input input, boolean isAwaited, long nowNanos) { this.kind = kind;
             senders.forEach(this.senders::set);
             this.input = input;
             this.isAwaited = isAwaited;
@@ -79,15 +99,19 @@ final class WatermarkEmitter {
             Stage<?, ?> stage = job.stages().get(i);
             if (stage.isInternal() && job.hasEventTime(stage)) {
                 boolean isAwaited = layout.inputs().stream().skip(i).anyMatch(JobTopology.Input::timers);
-                feeds.add(new Feed(
-                        workshop.stages().sendersTo(stage), layout.inputs().get(i), isAwaited, nanos()));
-            }
+                feeds.add(new Feed(Kind.WATERMARK, workshop.stages().sendersTo(stage), layout.inputs().get(i), isAwaited, nanos())); }
+ if (stage.isInternal() && workshop.stages().joins().involves(i)) {
+   feeds.add(new Feed(Kind.PROGRESS, workshop.stages().sendersTo(stage), layout.inputs().get(i), true, nanos()));
+ }
         }
     }
 
     void sendIfDue() {
         for (Feed feed : feeds) {
-            sendAfter(roundNanos(feed), feed);
+            sendAfter(roundNanos(feed), feed, false);
+            if (feed.kind == Kind.PROGRESS && nanos() - feed.sentNanos >= sealingPauseNanos(feed) && isNews(feed, marksFor(feed))) {
+                workshop.committer().commitSoon();
+            }
         }
     }
 
@@ -95,21 +119,31 @@ final class WatermarkEmitter {
     void addToCommit() {
         for (Feed feed : feeds) {
             if (feed.isAwaited) {
-                sendAfter(NANOS_PER_PARTITION * workshop.draft().countUnwrittenPartitions(feed.input.topic()), feed);
+                sendAfter(sealingPauseNanos(feed), feed, feed.kind == Kind.PROGRESS);
             }
         }
     }
 
-    private void sendAfter(long pauseNanos, Feed feed) {
+    private long sealingPauseNanos(Feed feed) {
+        return NANOS_PER_PARTITION * workshop.draft().countUnwrittenPartitions(feed.input.topic());
+    }
+
+    /** A reader that has just moved knows nothing, so even watermarks that have not changed are repeated. A join asks for what it lacks. */
+    private boolean isNews(Feed feed, List<RangeWatermark> marks) {
+        boolean isRepeatDue = feed.kind == Kind.WATERMARK && nanos() - feed.sentNanos >= repeatNanos;
+        return !marks.isEmpty() && (feed.nextPartition > 0 || isRepeatDue || !marks.equals(feed.sent));
+    }
+
+    /** @param mayAddTwice whether to add them even to a commit that has older ones */
+    private void sendAfter(long pauseNanos, Feed feed, boolean mayAddTwice) {
         long sinceNanos = nanos() - feed.sentNanos;
         // When commits are slow, a round every tenth of a second would take up much of each.
         boolean isInDraft = feed.sentInCommit == workshop.draft().number();
         boolean isMidway = feed.nextPartition > 0;
         boolean isDue = (isMidway || sinceNanos >= pauseNanos) && nanos() - feed.nextPartNanos >= 0;
-        if (isDue && !isInDraft && workshop.committer().hasRoom()) {
+        if (isDue && (mayAddTwice || !isInDraft) && workshop.committer().hasRoom()) {
             List<RangeWatermark> marks = marksFor(feed);
-            // A reader that has just moved knows nothing, so even marks that have not changed are repeated.
-            if (!marks.isEmpty() && (isMidway || sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
+            if (isNews(feed, marks)) {
                 send(feed, marks);
             }
         }
@@ -122,7 +156,7 @@ final class WatermarkEmitter {
         for (RangeTask range : ranges) {
             if (feed.senders.get(range.range().partition()) && !cuts.isPaused(range)) {
                 long through =
-                        range.whileOpen().map(RangeProcessor::firedThrough).orElse(WatermarkRule.NONE);
+                        range.whileOpen().map(feed.kind::of).orElse(WatermarkRule.NONE);
                 if (through != WatermarkRule.NONE) {
                     marks.add(new RangeWatermark(range.range(), through));
                 }
@@ -132,7 +166,7 @@ final class WatermarkEmitter {
     }
 
     private void send(Feed feed, List<RangeWatermark> marks) {
-        byte[] record = Envelope.ofMarks(marks);
+        byte[] record = feed.kind.encode(marks);
         int partitions = feed.input.partitions();
         int from = feed.nextPartition;
         int until = Math.min(partitions, from + Math.max(1, MOST_BYTES_AT_ONCE / record.length));

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Slice;
@@ -19,7 +20,12 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One epoch's timers: writes their cells, and says which is to fire next. */
+/**
+ * One epoch's timers: writes their cells, and says which is to fire next.
+ *
+ * <p>A join's stage has only the timers of the join. There the table's progress takes the place of the time of day, and those in event
+ * time only hold back the watermark.
+ */
 final class RangeTimers {
     private static final byte[] EMPTY = {};
 
@@ -28,20 +34,33 @@ final class RangeTimers {
     private final CommitDraft draft;
     private final TimerQueue eventTime;
     private final TimerQueue processingTime;
-    private final WriteSet writes = new WriteSet();
+    private final TimeOfDay clock; private final @Nullable JoinInput join; private final WriteSet writes = new WriteSet();
 
     /** The last of a row of timers of one grain and domain that have fired, and whose cells are yet to be deleted. */
     private @Nullable KeyedTimer lastFired;
 
     private int lastFiredGrain;
 
-    RangeTimers(TaskContext workshop, Slice slice, RangeCache cache, ChangedCells changes) {
+    RangeTimers(TaskContext workshop, Slice slice, RangeCache cache, ChangedCells changes, @Nullable JoinInput join) { this.join = join;
         this.cache = cache;
         this.changes = changes;
         this.draft = workshop.draft();
-        TimeOfDay clock = workshop.stages().clock();
+        this.clock = workshop.stages().clock();
         this.eventTime = new TimerQueue(cache, slice, Timer.Domain.EVENT_TIME, clock, workshop.wake());
         this.processingTime = new TimerQueue(cache, slice, Timer.Domain.PROCESSING_TIME, clock, workshop.wake());
+        if (join != null) {
+            join.watchTimers(processingTime::earliestMillis);
+        }
+    }
+
+    /** Timers in processing time are due up to this. */
+    long nowMillis() {
+        return join == null ? clock.nowMillis() : join.timerLimitMillis();
+    }
+
+    /** The next in processing time, due or not, unless that is still to be loaded. */
+    Optional<Timer> peek() {
+        return processingTime.firstDue(Long.MAX_VALUE - 1).map(KeyedTimer::timer);
     }
 
     /** While this is so, no event may be applied. */
@@ -51,7 +70,7 @@ final class RangeTimers {
 
     /** Empty if it has turned out that none is due, or if that is not known until a load has ended. */
     Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
-        Optional<KeyedTimer> due = eventTime.firstDue(watermark);
+        Optional<KeyedTimer> due = join == null ? eventTime.firstDue(watermark) : Optional.empty();
         if (due.isPresent()) {
             return due;
         }
@@ -62,7 +81,11 @@ final class RangeTimers {
 
     /** The highest time, up to the watermark, through which every timer has fired. */
     long firedThrough(long watermark) {
-        return isPending(watermark) ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1 : watermark;
+        if (join != null) {
+            // Nothing else would load them.
+            var _ = eventTime.firstDue(watermark);
+        }
+        return eventTime.earliestMillis() <= watermark ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1 : watermark;
     }
 
     /** Whether one of a key's timers may fire before an event that has this watermark and time. */
@@ -154,6 +177,6 @@ final class RangeTimers {
     }
 
     private boolean isPending(long watermark) {
-        return eventTime.earliestMillis() <= watermark;
+        return join == null && eventTime.earliestMillis() <= watermark;
     }
 }

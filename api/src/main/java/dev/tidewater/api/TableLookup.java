@@ -1,0 +1,30 @@
+package dev.tidewater.api;
+
+import java.util.List;
+
+/**
+ * For the engine, not for jobs: the join with a table that a stage begins with. Its internal topic holds both the stream's events and
+ * the table's changes, and the engine decides which version of a row each event sees. Jobs use {@code KeyedFlow.join}.
+ */
+public interface TableLookup<K, V> {
+    /**
+     * Where the two sides come from, by the names of stages.
+     *
+     * @param stream those that send the events
+     * @param table those that send the changes
+     * @param waiting the stream's sources that wait for this table in a new job
+     * @param sharesKeyOrder whether a key's events and changes all come from that same key of one stage, so that they arrive in order
+     */
+    record Sides(List<String> stream, List<String> table, List<String> waiting, boolean sharesKeyOrder) {}
+
+    Sides sides();
+
+    /** Whether an encoded value of the stage's input is a change of the table. */
+    boolean isChange(byte[] bytes, int offset, int length);
+
+    /** The change that would make the key's row what it is now. */
+    V currentRow(KeyState state);
+
+    /** Joins an event with the row that a change would make, and leaves the stored row alone. */
+    void join(K key, V event, V row, Context context);
+}

@@ -1,0 +1,44 @@
+package dev.tidewater.engine.controller;
+
+import dev.tidewater.engine.port.Address;
+import java.time.Duration;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.time.ProgressClock;
+
+/** Passes a worker's wish for marks of progress on to the others, whose addresses it does not know. That also keeps their clocks together. */
+final class ProgressRelay {
+    /** A clock that is further ahead is news for every worker. */
+    private static final long MAX_LEAD_MILLIS = 5;
+
+    private final LeaderContext context;
+    private final ProgressClock clock;
+    private long wantedUntilNanos;
+
+    ProgressRelay(LeaderContext context) {
+        this.context = context;
+        this.clock = new ProgressClock(context.ports().loop());
+        this.wantedUntilNanos = context.nanos();
+    }
+
+    void onWanted(Message.ProgressWanted wish) {
+        if (!wish.instance().equals(context.state().layout().instance())) {
+            return;
+        }
+        boolean isAhead = wish.clockMillis() > clock.nowMillis() + MAX_LEAD_MILLIS;
+        clock.observe(wish.clockMillis());
+        long forNanos = Duration.ofMillis(wish.forMillis()).toNanos();
+        // Many workers renew a wish at about the same time.
+        if (isAhead || wantedUntilNanos - context.nanos() < forNanos * 3 / 4) {
+            wantedUntilNanos = Math.max(wantedUntilNanos, context.nanos() + forNanos);
+            context.state().members().forEach(member -> tell(member.address(), wish.forMillis()));
+        } else {
+            tell(wish.from(), 0);
+        }
+    }
+
+    private void tell(Address worker, long forMillis) {
+        context.exchange()
+                .send(worker, new Message.ProgressWanted(context.state().layout().instance(), context.exchange().address(), clock.nowMillis(), forMillis));
+    }
+}

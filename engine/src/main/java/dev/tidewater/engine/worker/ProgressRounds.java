@@ -1,0 +1,112 @@
+package dev.tidewater.engine.worker;
+
+import java.util.Collection;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
+import java.time.Duration;
+import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.worker.task.RangeProcessor;
+import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.task.TaskContext;
+
+/**
+ * Decides when a term's ranges confirm the ends of their partitions for the joins. Each round ends in marks to every partition of
+ * the topics on the way, so rounds are made only while some worker wants them.
+ *
+ * <p>That worker tells the leader, which tells the others. The wish lasts longer each time that it is renewed, so a lone record
+ * costs two rounds, and a busy job a few messages a second. It is only a hint: a term that does not hear from a leader makes every round.
+ */
+final class ProgressRounds {
+    private static final int MIN_ROUNDS_PER_WISH = 2;
+    private static final long MAX_WISH_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A round frees only the records that were read in an earlier millisecond. */
+    private static final long CLOCK_STEP_NANOS = Duration.ofMillis(1).toNanos();
+
+    private static final int TIMEOUTS_PER_IDLE_ROUND = 2;
+
+    private final TaskContext context;
+    private final Joins joins;
+    private final Loop loop;
+    private final Collection<RangeTask> ranges;
+    private final ControllerLink link;
+    private long wishNanos;
+    private long wantedUntilNanos;
+    private boolean isRoundOwed;
+    private long lastRoundNanos;
+    private long nextRoundNanos = Long.MAX_VALUE;
+
+    ProgressRounds(TaskContext context, Collection<RangeTask> ranges, ControllerLink link) {
+        this.context = context;
+        this.joins = context.stages().joins();
+        this.loop = context.facilities().ports().loop();
+        this.ranges = ranges;
+        this.link = link;
+        this.lastRoundNanos = loop.nanos();
+        this.wantedUntilNanos = lastRoundNanos;
+    }
+
+    /** Is called once the ranges have had their turns. */
+    void step() {
+        if (!joins.areAligned()) {
+            return;
+        }
+        long now = loop.nanos();
+        long pauseNanos = context.committer().roundNanos();
+        if (joins.takeWish()) {
+            announce(now, pauseNanos);
+            // Rounds then fall into step with this term's reads.
+            pauseNanos /= 2;
+        } else if (!isRoundOwed && now >= wantedUntilNanos && link.hearsLeader()) {
+            pauseNanos = TIMEOUTS_PER_IDLE_ROUND * context.facilities().settings().failureTimeout().toNanos();
+        }
+        scheduleRound(Math.max(now + CLOCK_STEP_NANOS, lastRoundNanos + pauseNanos), now);
+    }
+
+    void onWanted(Message.ProgressWanted wish) {
+        joins.clock().observe(wish.clockMillis());
+        if (wish.forMillis() > 0) {
+            wantedUntilNanos = Math.max(wantedUntilNanos, loop.nanos() + Duration.ofMillis(wish.forMillis()).toNanos());
+            isRoundOwed = true;
+            step();
+        }
+    }
+
+    private void announce(long now, long roundNanos) {
+        long shortestNanos = MIN_ROUNDS_PER_WISH * roundNanos;
+        if (wishNanos > 0 && wantedUntilNanos - now > wishNanos / 2) {
+            return;
+        }
+        boolean isRenewal = now - wantedUntilNanos < shortestNanos;
+        wishNanos = Math.max(shortestNanos, isRenewal ? Math.min(2 * wishNanos, MAX_WISH_NANOS) : 0);
+        wantedUntilNanos = Math.max(wantedUntilNanos, now + wishNanos);
+        link.tell(new Message.ProgressWanted(
+                context.facilities().instance(),
+                context.facilities().exchange().address(),
+                joins.clock().nowMillis(),
+                Math.max(1, Duration.ofNanos(wishNanos).toMillis())));
+    }
+
+    private void scheduleRound(long dueNanos, long now) {
+        if (dueNanos < nextRoundNanos) {
+            nextRoundNanos = dueNanos;
+            loop.schedule(dueNanos - now, () -> {
+                if (nextRoundNanos == dueNanos) {
+                    makeRound();
+                }
+            });
+        }
+    }
+
+    private void makeRound() {
+        nextRoundNanos = Long.MAX_VALUE;
+        lastRoundNanos = loop.nanos();
+        isRoundOwed = false;
+        for (RangeTask range : ranges) {
+            if (range.whileOpen().map(RangeProcessor::progress).orElse(null) instanceof ConfirmedEnds ends) {
+                ends.ask(context.facilities().ports(), context.inputs().layout().source(range.range().partition()), context.wake());
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tidewater.engine.worker.join;
+
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.port.Result;
+
+/**
+ * The progress of a range that reads one of the job's inputs. It has come to a time once it has reached an end of its partition that
+ * was asked for at that time. An empty read would not do, since a deposed leader gives those while its successor takes records.
+ */
+public final class ConfirmedEnds implements InputProgress {
+    private final InputQueue input;
+    private final ProgressClock clock;
+    private final Staircase ends = new Staircase();
+    private boolean asking;
+
+    ConfirmedEnds(InputQueue input, ProgressClock clock) {
+        this.input = input;
+        this.clock = clock;
+    }
+
+    /** Does nothing while the last question is open. If this one fails, the next round asks again. */
+    public void ask(Ports ports, Partition source, Runnable onAnswer) {
+        if (asking || input.isBlocked()) {
+            return;
+        }
+        asking = true;
+        long askedMillis = clock.nowMillis();
+        ports.log().extent(source, answer -> {
+            asking = false;
+            if (answer instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
+                ends.add(extent.end(), askedMillis);
+                onAnswer.run();
+            }
+        });
+    }
+
+    @Override
+    public long deliveredMillis() {
+        return ends.advanceTo(input.position());
+    }
+}

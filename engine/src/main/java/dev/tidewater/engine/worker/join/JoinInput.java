@@ -1,0 +1,197 @@
+package dev.tidewater.engine.worker.join;
+
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.CoverageSink;
+import java.time.Duration;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.input.InputFetcher;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.keyspace.Keys;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.Optional;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.RangeWatermark;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.api.TableLookup;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.time.WatermarkRule;
+
+/**
+ * What one range of a join's stage knows of its two sides.
+ *
+ * <p>The table's mark that frees an event always lies behind that event in the topic. So that a job which keeps up stores no events,
+ * the range looks ahead in its queue: an event needs to be held only if that mark is missing, or a change of its row may lie before it.
+ */
+public final class JoinInput implements InputProgress, Frontier.Reader {
+    /** After so long an event leaves the queue for the state, since the marks behind it, and a savepoint's cut, wait for that. */
+    private static final long MAX_QUEUE_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** An ordinary failover of the table's worker takes less. */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final int HASH_BUCKETS = 2048;
+
+    private final InputQueue input;
+    private final TableLookup<?, ?> lookup;
+    private final ProgressClock clock;
+    private final CoverageSink coverage;
+    private final SenderProgress stream;
+    private final SenderProgress table;
+
+    /** The table's progress counts as soon as the changes before its mark have been applied. */
+    private final Staircase appliedTable = new Staircase();
+
+    /** The stream's progress is passed on once the timers of the events that were held before it have fired. */
+    private final Staircase releasedStream = new Staircase();
+
+    /** The offset after the last change that has been read: of all keys, and of those in each bucket of hashes. */
+    private long changesEnd;
+
+    private final long[] changesEndByHash = new long[HASH_BUCKETS];
+    private LongSupplier firstTimerMillis = () -> Long.MAX_VALUE;
+
+    /** No event that it holds, or has inherited, waits for a later time. */
+    private long lastDueMillis;
+
+    private long clearMillis;
+    private long clearNanos = Long.MIN_VALUE;
+
+    JoinInput(
+            InputQueue input,
+            TableLookup<?, ?> lookup,
+            ProgressClock clock,
+            CoverageSink coverage,
+            SenderProgress stream,
+            SenderProgress table) {
+        this.input = input;
+        this.lookup = lookup;
+        this.clock = clock;
+        this.coverage = coverage;
+        this.stream = stream;
+        this.table = table;
+        this.lastDueMillis = clock.nowMillis();
+    }
+
+    /** @param firstMillis gives a time before which the range has no timer to fire */
+    public void watchTimers(LongSupplier firstMillis) {
+        firstTimerMillis = firstMillis;
+    }
+
+    @Override
+    public void onProgress(long offset, List<RangeWatermark> progress) {
+        stream.onProgress(offset, progress);
+        long before = table.readMillis();
+        table.onProgress(offset, progress);
+        if (table.readMillis() > before) {
+            appliedTable.add(changesEnd, table.readMillis());
+        }
+    }
+
+    @Override
+    public void onRecord(Records records, int index) {
+        if (isChange(records, index) && records.keyLengths()[index] >= 0) {
+            int hash = Keys.hash(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+            if (input.range().slice().contains(hash)) {
+                changesEnd = records.offsets()[index] + 1;
+                changesEndByHash[hash % HASH_BUCKETS] = changesEnd;
+            }
+        }
+    }
+
+    /** Whether the next record had better stay in the queue, since the mark that it needs is about to be read. */
+    public boolean keepsHeadWaiting(long nowNanos, InputFetcher fetcher) {
+        InputBatch batch = input.headBatch();
+        long readMillis = Envelope.sourceOf(batch.records(), input.headIndex()).readMillis();
+        return !isPast(table.readMillis(), readMillis)
+                && !lookup.sides().sharesKeyOrder()
+                && !isChange(batch.records(), input.headIndex())
+                && nowNanos - batch.readNanos() < MAX_QUEUE_NANOS
+                && fetcher.readsOnFor(input);
+    }
+
+    /** The timers of the stage are due up to this time. */
+    public long timerLimitMillis() {
+        return Math.max(appliedTable.advanceTo(input.position()), WatermarkRule.NONE + 1) - 1;
+    }
+
+    @Override
+    public long deliveredMillis() {
+        releasedStream.add(lastDueMillis + 1, stream.deliveredMillis());
+        return releasedStream.advanceTo(firstTimerMillis.getAsLong());
+    }
+
+    /** Whether its state may have events that wait for the table. */
+    public boolean holdsEvents() {
+        return firstTimerMillis.getAsLong() <= lastDueMillis;
+    }
+
+    /**
+     * Returns whether a timer waits for newer marks. One that was inherited may be of a clock that was far ahead, which this one then follows.
+     *
+     * @param firstTimer empty if there is none, or it is being loaded
+     */
+    public boolean tick(Optional<Timer> firstTimer, long nowNanos) {
+        firstTimer.flatMap(JoinTimer::of).ifPresent(timer -> clock.observe(timer.setMillis()));
+        if (!holdsEvents() || timerLimitMillis() >= clearMillis || clearNanos == Long.MIN_VALUE) {
+            clearMillis = clock.nowMillis();
+            clearNanos = nowNanos;
+        }
+        return firstTimer.filter(timer -> timer.atMillis() <= clock.nowMillis()).isPresent();
+    }
+
+    /** Names what its events wait for, once they have done so for long. */
+    public Optional<String> problem(JobTopology topology, long nowNanos) {
+        if (!holdsEvents()
+                || clearNanos == Long.MIN_VALUE
+                || nowNanos - clearNanos < PATIENCE_NANOS
+                || table.readMillis() > clearMillis) {
+            return Optional.empty();
+        }
+        int slowest = table.slowestPartition();
+        return Optional.of(("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
+                        + " (p%d). See what that partition waits for; the join then goes on by itself")
+                .formatted(
+                        topology.locate(slowest).index(),
+                        topology.inputs().get(topology.stageOf(slowest)).stage(),
+                        slowest));
+    }
+
+    /** Whether the row of the event at an offset has had every change that Kafka had acknowledged when the event was read. */
+    boolean isRowComplete(int hash, long offset, SourceTime event) {
+        boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset;
+        return isPast(mayChange ? appliedTable.advanceTo(input.position()) : table.readMillis(), event.readMillis());
+    }
+
+    /** Every event that is still to arrive was sent after this time. */
+    long streamMillis() {
+        return stream.deliveredMillis();
+    }
+
+    long nowMillis() {
+        return clock.nowMillis();
+    }
+
+    void onHeld(long dueMillis) {
+        lastDueMillis = Math.max(lastDueMillis, dueMillis);
+        coverage.saw(CoverageMark.JOIN_HELD_AN_EVENT);
+    }
+
+    void onEarlierRowUsed() {
+        coverage.saw(CoverageMark.JOIN_USED_AN_EARLIER_ROW);
+    }
+
+    private static boolean isPast(long progressMillis, long readMillis) {
+        return progressMillis > readMillis || readMillis == WatermarkRule.NONE;
+    }
+
+    private boolean isChange(Records records, int index) {
+        int header = Envelope.headerBytes(records, index);
+        return header > 0
+                && lookup.isChange(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
+    }
+}

@@ -1,0 +1,153 @@
+package dev.tidewater.engine.worker.join;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import java.util.function.Function;
+import java.util.List;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+
+/**
+ * What a join keeps for a key, besides its row, while one side is ahead of the other. These are ordinary cells, so they move and are
+ * saved like any others. They are in no schema, and savepoints keep them, so their names and layouts must not change.
+ */
+public final class JoinState {
+    private static final String NAME_START = "\u0001join";
+
+    static final ValueSpec<Summary> SUMMARY = new ValueSpec<>(NAME_START, codec(Summary::toBytes, Summary::read));
+
+    /** By their numbers, which are in the order of their arrival. */
+    static final MapSpec<Long, HeldEvent> EVENTS =
+            new MapSpec<>(NAME_START + ".events", Codecs.LONG, codec(HeldEvent::toBytes, HeldEvent::read));
+
+    /** By the timestamps of the changes that replaced them, which are in the order of those changes. */
+    static final MapSpec<Long, EarlierRow> ROWS =
+            new MapSpec<>(NAME_START + ".rows", Codecs.LONG, codec(EarlierRow::toBytes, EarlierRow::read));
+
+    /** All of them, as exports have them. */
+    public static final List<StateSpec> AS_BYTES = List.of(
+            new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
+            new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
+            new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES));
+
+    /**
+     * Says what the two maps hold, so that most calls need not read them. A key has none while they are empty.
+     *
+     * @param lastDueMillis the time of the last held event's timer
+     * @param newestStampMillis no earlier row was replaced by a change with a higher timestamp. It is negative unless a sweep is set
+     */
+    record Summary(long firstEvent, long nextEvent, long lastDueMillis, long newestStampMillis) {
+        static final Summary EMPTY = new Summary(0, 0, Long.MIN_VALUE, -1);
+
+        boolean holdsEvents() {
+            return firstEvent < nextEvent;
+        }
+
+        boolean keepsRows() {
+            return newestStampMillis >= 0;
+        }
+
+        Summary afterHolding(long dueMillis) {
+            return new Summary(firstEvent, nextEvent + 1, dueMillis, newestStampMillis);
+        }
+
+        Summary afterReleasing(long event) {
+            return event + 1 < nextEvent
+                    ? new Summary(event + 1, nextEvent, lastDueMillis, newestStampMillis)
+                    : EMPTY.withNewestStamp(newestStampMillis);
+        }
+
+        Summary withNewestStamp(long millis) {
+            return new Summary(firstEvent, nextEvent, lastDueMillis, millis);
+        }
+
+        Summary withoutRows() {
+            return withNewestStamp(EMPTY.newestStampMillis);
+        }
+
+        private byte[] toBytes() {
+            return ByteBuffer.allocate(4 * Long.BYTES)
+                    .putLong(firstEvent)
+                    .putLong(nextEvent)
+                    .putLong(lastDueMillis)
+                    .putLong(newestStampMillis)
+                    .array();
+        }
+
+        private static Summary read(ByteBuffer in) {
+            return new Summary(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        }
+    }
+
+    /**
+     * An event that waits for the table.
+     *
+     * @param offset where it was in the join's topic
+     * @param holdMillis the time of its {@link JoinTimer.Kind#WATERMARK} timer, if the stage has event time
+     * @param streamMillis the stream's progress when it arrived, so that it and all later events were sent after this
+     * @param value as it was in the join's topic
+     */
+    public record HeldEvent(SourceTime source, long offset, long timestampMillis, long holdMillis, long streamMillis, byte[] value) {
+        private byte[] toBytes() {
+            return source.writeTo(ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + value.length))
+                    .putLong(offset)
+                    .putLong(timestampMillis)
+                    .putLong(holdMillis).putLong(streamMillis)
+                    .put(value)
+                    .array();
+        }
+
+        private static HeldEvent read(ByteBuffer in) {
+            return new HeldEvent(SourceTime.readFrom(in), in.getLong(), in.getLong(), in.getLong(), in.getLong(), rest(in));
+        }
+    }
+
+    /**
+     * A version of a row that has been replaced.
+     *
+     * @param replacedMillis when the job read the change that replaced it
+     * @param value the change that would bring it back, as it would be in the join's topic
+     */
+    record EarlierRow(long replacedMillis, byte[] value) {
+        /** Whether an event that was sent after a time may have been sent while this was the row. */
+        boolean matters(long sentAfterMillis) {
+            return replacedMillis >= sentAfterMillis;
+        }
+
+        private byte[] toBytes() {
+            return ByteBuffer.allocate(Long.BYTES + value.length).putLong(replacedMillis).put(value).array();
+        }
+
+        private static EarlierRow read(ByteBuffer in) {
+            return new EarlierRow(in.getLong(), rest(in));
+        }
+    }
+
+    private JoinState() {}
+
+    public static boolean includes(String stateName) {
+        return stateName.startsWith(NAME_START);
+    }
+
+    private static byte[] rest(ByteBuffer in) {
+        return Arrays.copyOfRange(in.array(), in.position(), in.limit());
+    }
+
+    private static <T> Codec<T> codec(Function<T, byte[]> write, Function<ByteBuffer, T> read) {
+        return new Codec<>() {
+            @Override
+            public byte[] encode(T value) {
+                return write.apply(value);
+            }
+
+            @Override
+            public T decode(byte[] bytes, int offset, int length) {
+                return read.apply(ByteBuffer.wrap(bytes, offset, length));
+            }
+        };
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tidewater.engine.worker.join;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import dev.tidewater.engine.port.CoverageSink;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.stream.IntStream;
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.api.Output;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.TableLookup;
+import dev.tidewater.engine.time.WatermarkRule;
+
+/** A job's joins with tables, as one term sees them: which stages lead to one, and what those send along with their records. */
+public final class Joins {
+    private final Job job;
+    private final ProgressClock clock;
+
+    /** The stages that have a join, or send to one directly or through others. */
+    private final BitSet involved = new BitSet();
+
+    /** For each of the job's outputs, the involved stage that reads it, or -1. */
+    private final int[] readers;
+
+    /** For each join's stage, the time up to which the changes that are read belong to the table's load. */
+    private final long[] loadMillis;
+
+    private JobTopology topology;
+    private @Nullable InputProgress running;
+    private boolean wantsProgress = true;
+
+    public Joins(Job job, JobTopology topology, ProgressClock clock) {
+        this.job = job;
+        this.clock = clock;
+        this.topology = topology;
+        List<Stage<?, ?>> stages = job.stages();
+        for (int stage = stages.size() - 1; stage >= 0; stage--) {
+            if (involved.get(stage) || stages.get(stage).tableLookup() != null) {
+                involved.set(stage);
+                job.sendersTo(stages.get(stage)).forEach(sender -> involved.set(stages.indexOf(sender)));
+            }
+        }
+        this.readers = job.outputs().stream().mapToInt(this::readerOf).toArray();
+        this.loadMillis = new long[stages.size()];
+        Arrays.fill(loadMillis, WatermarkRule.NONE);
+        update(topology);
+    }
+
+    public void update(JobTopology latest) {
+        topology = latest;
+        involved.stream()
+                .forEach(stage -> loadMillis[stage] = isLoading(stage) ? Long.MAX_VALUE : Math.min(loadMillis[stage], clock.nowMillis()));
+    }
+
+    public ProgressClock clock() {
+        return clock;
+    }
+
+    /** Whether the job has a join, and every node understands what is sent for it. */
+    public boolean areAligned() {
+        return !involved.isEmpty() && topology.has(Feature.ALIGNED_JOINS);
+    }
+
+    public boolean involves(int stage) {
+        return involved.get(stage);
+    }
+
+    /**
+     * Null if the range has nothing to do with a join. A join's range that cuts a key group can have no timers, so it takes
+     * records as they arrive. Only an earlier build makes such a range, and the leader replaces it.
+     */
+    public @Nullable InputProgress newProgress(InputQueue input, CoverageSink coverage) {
+        int number = topology.stageOf(input.range().partition());
+        if (!involved.get(number)) {
+            return null;
+        }
+        Stage<?, ?> stage = job.stages().get(number);
+        if (!stage.isInternal()) {
+            return new ConfirmedEnds(input, clock);
+        }
+        TableLookup<?, ?> lookup = stage.tableLookup();
+        if (lookup == null || KeyGroups.isCutBy(input.range().slice())) {
+            return progressOf(job.sendersTo(stage).stream().map(Stage::name).toList(), input);
+        }
+        return new JoinInput(input, lookup, clock, coverage, progressOf(lookup.sides().stream(), input), progressOf(lookup.sides().table(), input));
+    }
+
+    /** Says whose turn it is. A range's calls begin only in its own turn. */
+    public void beginTurn(InputProgress range) {
+        running = range;
+    }
+
+    /** Of the range that makes a call in this stage now. */
+    public @Nullable InputProgress progressIn(int stage) {
+        return involved.get(stage) ? running : null;
+    }
+
+    /** Whether records need their {@link SourceTime} in the output with this place among the job's. */
+    public boolean needsSourceIn(int output) {
+        return readers[output] >= 0 && areAligned();
+    }
+
+    /** Of a record that has just been read from one of the job's inputs, or of a timer that fires. */
+    public SourceTime newSource(long stampMillis, @Nullable InputProgress range) {
+        wantProgress();
+        return new SourceTime(stampMillis, range == null ? WatermarkRule.NONE : range.deliveredMillis(), clock.nowMillis());
+    }
+
+    /** The rows that a new job loads lose their stamps, so that every event sees them. */
+    public byte[] envelope(int output, long timestampMillis, SourceTime source, byte[] value) {
+        TableLookup<?, ?> lookup = job.stages().get(readers[output]).tableLookup();
+        boolean isLoaded = lookup != null && source.readMillis() <= loadMillis[readers[output]] && lookup.isChange(value, 0, value.length);
+        return Envelope.ofEvent(timestampMillis, isLoaded ? source.withoutStamp() : source, value);
+    }
+
+    /** Says that some join waits, or soon will, to hear that its sides have come past the present. */
+    public void wantProgress() {
+        wantsProgress = true;
+    }
+
+    /** Returns whether that has been said since the last call. */
+    public boolean takeWish() {
+        boolean wanted = wantsProgress;
+        wantsProgress = false;
+        return wanted;
+    }
+
+    private boolean isLoading(int stage) {
+        TableLookup<?, ?> lookup = job.stages().get(stage).tableLookup();
+        List<String> waiting = lookup == null ? List.of() : lookup.sides().waiting();
+        return !waiting.isEmpty() && partitionsOf(waiting).allMatch(topology::awaitsTables);
+    }
+
+    private SenderProgress progressOf(List<String> senders, InputQueue input) {
+        return new SenderProgress(input, clock, partitionsOf(senders).boxed().toList());
+    }
+
+    private IntStream partitionsOf(List<String> stages) {
+        return involved.stream().filter(stage -> stages.contains(job.stages().get(stage).name())).flatMap(topology::partitionsOf);
+    }
+
+    private int readerOf(Output<?, ?> output) {
+        return involved.stream()
+                .filter(stage -> output.isInternal()
+                        && job.stages().get(stage).isInternal()
+                        && job.stages().get(stage).input().equals(output.topic()))
+                .findAny()
+                .orElse(-1);
+    }
+}

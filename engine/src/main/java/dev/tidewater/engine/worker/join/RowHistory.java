@@ -1,0 +1,74 @@
+package dev.tidewater.engine.worker.join;
+
+import dev.tidewater.api.KeyState;
+import java.util.Map;
+import dev.tidewater.api.MapState;
+import java.util.Optional;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
+
+/**
+ * The earlier versions of one key's row, within one call. An event sees the last change, in the order of the table's topic, that is
+ * stamped no later than the event or that the job had read before the event was sent.
+ */
+record RowHistory(MapState<Long, EarlierRow> rows) {
+    private static final int MAX_SWEPT_BYTES = 256 << 10;
+    private static final int BYTES_PER_ENTRY = 256;
+
+    static RowHistory of(KeyState state) {
+        return new RowHistory(state.state(JoinState.ROWS));
+    }
+
+    /** Notes a change that is stamped later than all before it. */
+    void append(SourceTime change, byte[] replacedRow) {
+        rows.put(change.stampMillis(), new EarlierRow(change.readMillis(), replacedRow));
+    }
+
+    /**
+     * Notes a change that may not be. Whoever sees the changes with later stamps sees this one on top, so it takes their place.
+     *
+     * @return false if there were none
+     */
+    boolean supersedeFrom(long stampMillis) {
+        Optional<Map.Entry<Long, EarlierRow>> oldest = rows.scan(stampMillis, null).first();
+        if (oldest.isPresent()) {
+            rows.removeRange(stampMillis, null);
+            rows.put(stampMillis, oldest.get().getValue());
+        }
+        return oldest.isPresent();
+    }
+
+    /** Empty if the event sees the present row. */
+    Optional<byte[]> seenBy(SourceTime event, long newestStampMillis) {
+        // Those that no longer matter come first. There may be any number, so they are passed by halves.
+        Optional<byte[]> seen = Optional.empty();
+        long low = event.stampMillis();
+        long high = newestStampMillis;
+        for (long after = low; low < high; after = low + (high - low) / 2) {
+            Optional<Map.Entry<Long, EarlierRow>> next = rows.scan(after + 1, null).first();
+            if (next.isEmpty() || next.get().getValue().matters(event.sentAfterMillis())) {
+                seen = next.map(entry -> entry.getValue().value());
+                high = after;
+            } else {
+                low = next.get().getKey();
+            }
+        }
+        return seen;
+    }
+
+    /** Deletes one call's worth of the versions that do not matter to events sent after a time, and returns the oldest that is left. */
+    Optional<EarlierRow> sweep(long sentAfterMillis) {
+        long bytes = 0;
+        for (Map.Entry<Long, EarlierRow> entry : rows.scan()) {
+            if (entry.getValue().matters(sentAfterMillis) || bytes > MAX_SWEPT_BYTES) {
+                if (bytes > 0) {
+                    rows.removeRange(null, entry.getKey());
+                }
+                return Optional.of(entry.getValue());
+            }
+            bytes += BYTES_PER_ENTRY + entry.getValue().value().length;
+        }
+        rows.clear();
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tidewater.engine.worker.join;
+
+import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.List;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.RangeWatermark;
+
+/** The progress of some of an internal topic's senders, as one range finds it in their marks. None of it is stored. */
+public final class SenderProgress implements InputProgress, Frontier.Reader {
+    private final InputQueue input;
+    private final ProgressClock clock;
+    private final LowestMark marks;
+    private final Staircase byOffset = new Staircase();
+
+    /** @param senders their partitions, as the job numbers them */
+    SenderProgress(InputQueue input, ProgressClock clock, List<Integer> senders) {
+        this.input = input;
+        this.clock = clock;
+        this.marks = new LowestMark(senders);
+    }
+
+    @Override
+    public void onProgress(long offset, List<RangeWatermark> progress) {
+        long before = marks.lowest();
+        for (RangeWatermark mark : progress) {
+            marks.raise(mark);
+            clock.observe(mark.watermark());
+        }
+        if (marks.lowest() > before) {
+            byOffset.add(offset + 1, marks.lowest());
+        }
+    }
+
+    @Override
+    public long deliveredMillis() {
+        return byOffset.advanceTo(input.position());
+    }
+
+    /** The progress once the range has processed all that it has read. */
+    long readMillis() {
+        return marks.lowest();
+    }
+
+    int slowestPartition() {
+        return marks.lowestPartition();
+    }
+}
