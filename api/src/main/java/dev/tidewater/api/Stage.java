@@ -116,6 +116,11 @@ public final class Stage<K, V> {
         return parts.startsAfter;
     }
 
+    /** The join with a table that it begins with, unless that goes by event time. */
+    public @Nullable TableLookup<K, V> tableLookup() {
+        return parts.tableLookup;
+    }
+
     /** Whether even what compaction removed from a new job's backlog is a loss. */
     public boolean needsWholeBacklog() {
         return parts.needsWholeBacklog;
@@ -306,6 +311,12 @@ public final class Stage<K, V> {
             parts.startsAfter = Stream.concat(parts.startsAfter.stream(), Stream.of(stage))
                     .distinct()
                     .toList();
+            return this;
+        }
+
+        /** Not for jobs. This is how {@code KeyedFlow.join} tells the engine which records of its stage are the table's. */
+        public Builder<K, V> lookingUp(TableLookup<K, V> lookup) {
+            parts.tableLookup = lookup;
             return this;
         }
 

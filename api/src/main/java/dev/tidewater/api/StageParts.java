@@ -28,6 +28,9 @@ final class StageParts<K, V> implements Cloneable {
     List<StateSpec> states = List.of();
 
     @Nullable
+    TableLookup<K, V> tableLookup;
+
+    @Nullable
     TimerFunction<K> onTimer;
 
     @Nullable

@@ -1,10 +1,10 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.TableLookup;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import dev.tidewater.api.TableLookup;
-import dev.tidewater.api.Codec;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -110,7 +110,8 @@ public final class KeyedFlow<K, V> {
         boolean ordersTombstones = timeField != null && table.timing().hasTombstones();
         Name claimed = route.pipeline().claim(name);
         Branches<K, R> results = new Branches<>();
-        TableJoin<K, V, T, R> operator = new TableJoin<>(claimed, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, joiner, results);
+        TableJoin<K, V, T, R> operator = new TableJoin<>(
+                claimed, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, joiner, results);
         Flow<K, R> joined = both.attach(claimed, operator, results, null);
         if (both.inTimeOrder) {
             table.needEveryChange();
@@ -165,10 +166,12 @@ public final class KeyedFlow<K, V> {
         for (Feed<K, V> stream : route.feeds()) {
             table.feeds().forEach(rows -> stream.stage().startAfter(rows.stage(), waiting));
         }
-        return new TableLookup.Sides(route.senders(), table.senders(), List.copyOf(waiting), route.sharesKeyOrderWith(table));
+        return new TableLookup.Sides(
+                route.senders(), table.senders(), List.copyOf(waiting), route.sharesKeyOrderWith(table));
     }
 
-    private <R> Flow<K, R> attach(Name name, Operator<K, V> operator, Branches<K, R> results, @Nullable Codec<R> resultCodec) {
+    private <R> Flow<K, R> attach(
+            Name name, Operator<K, V> operator, Branches<K, R> results, @Nullable Codec<R> resultCodec) {
         StagePlan<K, ?> stage =
                 route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
         return new Flow<>(

@@ -1,14 +1,14 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.Partitioner;
-import java.util.stream.Stream;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,8 @@ record Route<K, V>(
     boolean sharesKeyOrderWith(Route<K, ?> other) {
         StagePlan<?, ?> stage = feeds.get(0).stage();
         return stage.settings().partitioner() != Partitioner.NONE
-                && Stream.concat(feeds.stream(), other.feeds.stream()).allMatch(feed -> feed.keepsKey() && feed.stage().equals(stage));
+                && Stream.concat(feeds.stream(), other.feeds.stream())
+                        .allMatch(feed -> feed.keepsKey() && feed.stage().equals(stage));
     }
 
     List<String> senders() {

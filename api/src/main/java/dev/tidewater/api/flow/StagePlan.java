@@ -1,11 +1,11 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import java.util.ArrayList;
@@ -89,9 +89,12 @@ final class StagePlan<K, V> {
      * @param waiting gains their names
      */
     void startAfter(StagePlan<?, ?> other, List<String> waiting) {
-        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(sender -> sender.startAfter(other, waiting));
+        senders.stream()
+                .filter(sender -> !onlyRows.contains(sender))
+                .forEach(sender -> sender.startAfter(other, waiting));
         if (senders.isEmpty() && !other.needs(this)) {
-            awaited.add(other); waiting.add(settings().name());
+            awaited.add(other);
+            waiting.add(settings().name());
             builder.startingAfter(other.settings().name());
         }
     }

@@ -1,13 +1,13 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.KeyState;
-import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.nio.ByteBuffer;

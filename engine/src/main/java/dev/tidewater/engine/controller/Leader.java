@@ -88,6 +88,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final SavepointTaker savepoints;
     private final Remedies remedies;
     private final TableWaits tableWaits;
+    private final ProgressRelay progressRelay;
 
     private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
         this.id = id;
@@ -127,6 +128,7 @@ final class Leader implements RpcEndpoint.Handler {
                 repeats,
                 journalReplacer);
         this.tableWaits = new TableWaits(context, roster);
+        this.progressRelay = new ProgressRelay(context);
         this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
@@ -194,6 +196,7 @@ final class Leader implements RpcEndpoint.Handler {
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
             case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
+            case Message.ProgressWanted wish -> progressRelay.onWanted(wish);
             case Message.Assignment _,
                     Message.Unchanged _,
                     Message.Evicted _,

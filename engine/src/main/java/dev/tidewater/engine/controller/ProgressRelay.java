@@ -1,10 +1,10 @@
 package dev.tidewater.engine.controller;
 
-import dev.tidewater.engine.port.Address;
-import java.time.Duration;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.time.ProgressClock;
+import java.time.Duration;
 
 /** Passes a worker's wish for marks of progress on to the others, whose addresses it does not know. That also keeps their clocks together. */
 final class ProgressRelay {
@@ -17,7 +17,7 @@ final class ProgressRelay {
 
     ProgressRelay(LeaderContext context) {
         this.context = context;
-        this.clock = new ProgressClock(context.ports().loop());
+        this.clock = new ProgressClock(context.ports().loop().wallMillis(), context::nanos);
         this.wantedUntilNanos = context.nanos();
     }
 
@@ -39,6 +39,12 @@ final class ProgressRelay {
 
     private void tell(Address worker, long forMillis) {
         context.exchange()
-                .send(worker, new Message.ProgressWanted(context.state().layout().instance(), context.exchange().address(), clock.nowMillis(), forMillis));
+                .send(
+                        worker,
+                        new Message.ProgressWanted(
+                                context.state().layout().instance(),
+                                context.exchange().address(),
+                                clock.nowMillis(),
+                                forMillis));
     }
 }

@@ -194,6 +194,11 @@ public record JobTopology(
         return inputs.get(stageOf(partition)).timers();
     }
 
+    /** Whether a partition may be cut only between key groups. A join sets timers of its own. */
+    public boolean keepsKeyGroupsWhole(Job job, int partition) {
+        return hasTimers(partition) || job.stages().get(stageOf(partition)).tableLookup() != null;
+    }
+
     /** The partition to read: that of the very topic which the job's offsets belong to. */
     public Partition source(int partition) {
         Partition named = locate(partition);

@@ -253,4 +253,17 @@ public sealed interface Message {
     /** Controller to a worker that is stopping: nobody is left to take its ranges, so it is to publish its last results before its fence. */
     @Case(42)
     record Quit(@Field(1) long nonce) implements Notice {}
+
+    /**
+     * Worker to controller, and controller to workers: joins wait to hear how far their sides have come.
+     *
+     * @param clockMillis the sender's time, by the clock that progress is measured on
+     * @param forMillis for how long to keep telling them; 0 if this only tells the time
+     */
+    @Case(230)
+    record ProgressWanted(
+            @Field(1) String instance,
+            @Field(2) Address from,
+            @Field(3) long clockMillis,
+            @Field(4) long forMillis) implements Notice {}
 }

@@ -35,7 +35,7 @@ public enum Wait {
     @Case(40)
     OUTPUT_SETUP("an output topic to be ready for it; the problem that names the topic says what to do"),
     @Case(47)
-    TABLE("the table that it is joined with to be loaded; see how the table's stages are doing"),
+    TABLE("the table that it is joined with to be loaded or to catch up; see how the table's stages are doing"),
     @Case(70)
     STOP("a new job to take over, since this one is being stopped, or has stopped, at a savepoint");
 

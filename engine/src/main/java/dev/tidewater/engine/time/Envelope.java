@@ -1,11 +1,11 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.engine.wire.ByteReader;
-import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +29,8 @@ public final class Envelope {
 
     private static final byte EVENT = 1;
     private static final byte MARKS = 2;
- private static final byte SOURCED_EVENT = 3;
- private static final byte PROGRESS = 4;
+    private static final byte SOURCED_EVENT = 3;
+    private static final byte PROGRESS = 4;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private Envelope() {}
@@ -45,7 +45,9 @@ public final class Envelope {
 
     public static byte[] ofEvent(long timestampMillis, SourceTime source, byte[] value) {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + SourceTime.BYTES + value.length);
-        return source.writeTo(out.put(SOURCED_EVENT).putLong(timestampMillis)).put(value).array();
+        return source.writeTo(out.put(SOURCED_EVENT).putLong(timestampMillis))
+                .put(value)
+                .array();
     }
 
     public static byte[] ofProgress(List<RangeWatermark> marks) {
@@ -90,12 +92,15 @@ public final class Envelope {
 
     public static SourceTime sourceOf(Records records, int index) {
         return headerBytes(records, index) > HEADER_BYTES
-                ? SourceTime.readFrom(ByteBuffer.wrap(records.data(), records.valueStarts()[index] + HEADER_BYTES, SourceTime.BYTES))
+                ? SourceTime.readFrom(
+                        ByteBuffer.wrap(records.data(), records.valueStarts()[index] + HEADER_BYTES, SourceTime.BYTES))
                 : SourceTime.UNKNOWN;
     }
 
     public static boolean holdsProgress(Records records, int index) {
-        return records.keyLengths()[index] < 0 && records.valueLengths()[index] > 0 && kindOf(records, index) == PROGRESS;
+        return records.keyLengths()[index] < 0
+                && records.valueLengths()[index] > 0
+                && kindOf(records, index) == PROGRESS;
     }
 
     public static boolean holdsMarks(Records records, int index) {
@@ -117,7 +122,8 @@ public final class Envelope {
     }
 
     static List<RangeWatermark> progressOf(Records records, int index) {
-        ByteReader in = new ByteReader(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
+        ByteReader in =
+                new ByteReader(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
         List<RangeWatermark> marks = new ArrayList<>();
         long millis = 0;
         while (in.remaining() > 0) {

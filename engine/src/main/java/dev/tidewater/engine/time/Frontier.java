@@ -1,7 +1,7 @@
 package dev.tidewater.engine.time;
 
-import java.util.List;
 import dev.tidewater.engine.port.Records;
+import java.util.List;
 
 /**
  * The watermark of an internal topic: the {@link LowestMark} of all that send to it. None of this is stored: senders repeat their

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Slice;
 import java.util.Collections;
 import java.util.Iterator;
-import dev.tidewater.engine.keyspace.Keys;
 import java.util.List;
 import java.util.Map;
-import dev.tidewater.engine.keyspace.Slice;
 import java.util.TreeMap;
 
 /**
@@ -64,7 +64,11 @@ public final class LowestMark {
 
     /** The first of the partitions that hold it back. */
     public int lowestPartition() {
-        return senders.entrySet().stream().filter(sender -> sender.getValue().lowest == lowest()).findFirst().orElseThrow().getKey();
+        return senders.entrySet().stream()
+                .filter(sender -> sender.getValue().lowest == lowest())
+                .findFirst()
+                .orElseThrow()
+                .getKey();
     }
 
     /** Ignores a mark of any other partition. */

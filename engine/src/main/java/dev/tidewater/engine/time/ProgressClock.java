@@ -1,6 +1,6 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.engine.port.Loop;
+import java.util.function.LongSupplier;
 
 /**
  * The clock by which nodes tell each other how far they have read for a join. Its times are compared only with each other, never
@@ -15,25 +15,25 @@ public final class ProgressClock {
     /** Leaves room to count on from any time that an edited export may hold. */
     private static final long MAX_MILLIS = 1L << 60;
 
-    private final Loop loop;
+    private final LongSupplier nanos;
     private long setMillis;
     private long setNanos;
 
-    public ProgressClock(Loop loop) {
-        this.loop = loop;
-        this.setMillis = loop.wallMillis();
-        this.setNanos = loop.nanos();
+    public ProgressClock(long wallMillis, LongSupplier nanos) {
+        this.nanos = nanos;
+        this.setMillis = wallMillis;
+        this.setNanos = nanos.getAsLong();
     }
 
     public long nowMillis() {
-        return setMillis + (loop.nanos() - setNanos) / NANOS_PER_MILLI;
+        return setMillis + (nanos.getAsLong() - setNanos) / NANOS_PER_MILLI;
     }
 
     /** Tells of a time that some node's clock has shown. */
     public void observe(long millis) {
         if (millis > nowMillis() && millis < MAX_MILLIS) {
             setMillis = millis;
-            setNanos = loop.nanos();
+            setNanos = nanos.getAsLong();
         }
     }
 }

@@ -65,6 +65,16 @@ final class ControllerLink {
         return heardNanos;
     }
 
+    boolean hearsLeader() {
+        return loop.nanos() - heardNanos
+                < 2 * facilities.settings().heartbeatInterval().toNanos();
+    }
+
+    /** Sends something that may be lost to the controller that it last heard from. */
+    void tell(Message.Notice notice) {
+        leader.forEach(controller -> facilities.exchange().send(controller, notice));
+    }
+
     void reportSoon() {
         if (!reportScheduled) {
             reportScheduled = true;
@@ -86,9 +96,7 @@ final class ControllerLink {
                 exchange.job(),
                 unansweredBeats > MOST_UNANSWERED_BEATS);
         // A deposed leader may go on answering, so now and then all are told.
-        boolean isSure = heartbeat.serial() % 3 != 0
-                && loop.nanos() - heardNanos
-                        < 2 * facilities.settings().heartbeatInterval().toNanos();
+        boolean isSure = heartbeat.serial() % 3 != 0 && hearsLeader();
         (isSure ? leader : controllers).forEach(controller -> exchange.send(controller, heartbeat));
     }
 }

@@ -1,14 +1,14 @@
 package dev.tidewater.engine.worker;
 
-import java.util.Collection;
-import dev.tidewater.engine.worker.join.ConfirmedEnds;
-import java.time.Duration;
-import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
+import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
+import java.time.Duration;
+import java.util.Collection;
 
 /**
  * Decides when a term's ranges confirm the ends of their partitions for the joins. Each round ends in marks to every partition of
@@ -59,7 +59,8 @@ final class ProgressRounds {
             // Rounds then fall into step with this term's reads.
             pauseNanos /= 2;
         } else if (!isRoundOwed && now >= wantedUntilNanos && link.hearsLeader()) {
-            pauseNanos = TIMEOUTS_PER_IDLE_ROUND * context.facilities().settings().failureTimeout().toNanos();
+            pauseNanos = TIMEOUTS_PER_IDLE_ROUND
+                    * context.facilities().settings().failureTimeout().toNanos();
         }
         scheduleRound(Math.max(now + CLOCK_STEP_NANOS, lastRoundNanos + pauseNanos), now);
     }
@@ -67,7 +68,9 @@ final class ProgressRounds {
     void onWanted(Message.ProgressWanted wish) {
         joins.clock().observe(wish.clockMillis());
         if (wish.forMillis() > 0) {
-            wantedUntilNanos = Math.max(wantedUntilNanos, loop.nanos() + Duration.ofMillis(wish.forMillis()).toNanos());
+            wantedUntilNanos = Math.max(
+                    wantedUntilNanos,
+                    loop.nanos() + Duration.ofMillis(wish.forMillis()).toNanos());
             isRoundOwed = true;
             step();
         }
@@ -105,7 +108,10 @@ final class ProgressRounds {
         isRoundOwed = false;
         for (RangeTask range : ranges) {
             if (range.whileOpen().map(RangeProcessor::progress).orElse(null) instanceof ConfirmedEnds ends) {
-                ends.ask(context.facilities().ports(), context.inputs().layout().source(range.range().partition()), context.wake());
+                ends.ask(
+                        context.facilities().ports(),
+                        context.inputs().layout().source(range.range().partition()),
+                        context.wake());
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker;
 
-import java.util.Objects;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -66,7 +66,8 @@ final class WatermarkEmitter {
         /** The partitions of the stages that write to it. */
         final BitSet senders = new BitSet();
 
-        final Kind kind; final JobTopology.Input input;
+        final Kind kind;
+        final JobTopology.Input input;
 
         /** Whether a join, or the timers of its stage or a later one, wait for the marks. */
         final boolean isAwaited;
@@ -80,7 +81,8 @@ final class WatermarkEmitter {
 
         long nextPartNanos;
 
-        Feed(Kind kind, IntStream senders, JobTopology.Input input, boolean isAwaited, long nowNanos) { this.kind = kind;
+        Feed(Kind kind, IntStream senders, JobTopology.Input input, boolean isAwaited, long nowNanos) {
+            this.kind = kind;
             senders.forEach(this.senders::set);
             this.input = input;
             this.isAwaited = isAwaited;
@@ -99,17 +101,30 @@ final class WatermarkEmitter {
             Stage<?, ?> stage = job.stages().get(i);
             if (stage.isInternal() && job.hasEventTime(stage)) {
                 boolean isAwaited = layout.inputs().stream().skip(i).anyMatch(JobTopology.Input::timers);
-                feeds.add(new Feed(Kind.WATERMARK, workshop.stages().sendersTo(stage), layout.inputs().get(i), isAwaited, nanos())); }
- if (stage.isInternal() && workshop.stages().joins().involves(i)) {
-   feeds.add(new Feed(Kind.PROGRESS, workshop.stages().sendersTo(stage), layout.inputs().get(i), true, nanos()));
- }
+                feeds.add(new Feed(
+                        Kind.WATERMARK,
+                        workshop.stages().sendersTo(stage),
+                        layout.inputs().get(i),
+                        isAwaited,
+                        nanos()));
+            }
+            if (stage.isInternal() && workshop.stages().joins().involves(i)) {
+                feeds.add(new Feed(
+                        Kind.PROGRESS,
+                        workshop.stages().sendersTo(stage),
+                        layout.inputs().get(i),
+                        true,
+                        nanos()));
+            }
         }
     }
 
     void sendIfDue() {
         for (Feed feed : feeds) {
             sendAfter(roundNanos(feed), feed, false);
-            if (feed.kind == Kind.PROGRESS && nanos() - feed.sentNanos >= sealingPauseNanos(feed) && isNews(feed, marksFor(feed))) {
+            if (feed.kind == Kind.PROGRESS
+                    && nanos() - feed.sentNanos >= sealingPauseNanos(feed)
+                    && isNews(feed, marksFor(feed))) {
                 workshop.committer().commitSoon();
             }
         }
@@ -155,8 +170,7 @@ final class WatermarkEmitter {
         // Asked at every step while nothing changes, so without a stream.
         for (RangeTask range : ranges) {
             if (feed.senders.get(range.range().partition()) && !cuts.isPaused(range)) {
-                long through =
-                        range.whileOpen().map(feed.kind::of).orElse(WatermarkRule.NONE);
+                long through = range.whileOpen().map(feed.kind::of).orElse(WatermarkRule.NONE);
                 if (through != WatermarkRule.NONE) {
                     marks.add(new RangeWatermark(range.range(), through));
                 }

@@ -82,6 +82,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final QueryHandler reads;
     private final ConnectionWarmupHandler greetings;
     private final WatermarkEmitter marks;
+    private final ProgressRounds progressRounds;
     private final SavepointHandler cuts;
     private final PartCopies partCopies;
     private final StoreGuard guard;
@@ -192,6 +193,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 committer::restatement,
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts);
+        this.progressRounds = new ProgressRounds(workshop, ranges.values(), link);
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
                 workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault, unreachedInputs);
@@ -283,7 +285,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Message.DetachSavepoint(long nonce)
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Quit(long nonce) when nonce == facilities.admission().nonce() -> quit(() -> {});
+            case Message.ProgressWanted wish when wish.instance().equals(instance()) -> progressRounds.onWanted(wish);
             case Message.Handover _,
+                    Message.ProgressWanted _,
                     Message.ExpectMarker _,
                     Message.Challenge _,
                     Message.LostRuns _,
@@ -356,6 +360,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
+        workshop.stages().joins().update(assignment.layout());
         workshop.committer().onLayout(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
@@ -415,6 +420,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             workshop.committer().commitNow();
         }
         cuts.takeDue();
+        progressRounds.step();
         marks.sendIfDue();
         InputFetcher inputs = workshop.inputs();
         CommitScheduler.Intake intake = new CommitScheduler.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0);

@@ -38,6 +38,9 @@ final class EarlierWriters {
         JobSchema own = new JobSchema(importing.stages(), abandoned, true).withPrints(importing.prints());
         Set<Place> kept = new HashSet<>();
         for (StageLayout stage : stages) {
+            if (stage.keepsRecordBytes()) {
+                requireSameRecords(own, exported, stage.stage().name());
+            }
             for (String state : statesOf(exported, stage.stage().name())) {
                 Place place = new Place(stage.stage().name(), state);
                 boolean isDeclared = statesOf(List.of(own), place.stage()).contains(state);
@@ -64,6 +67,21 @@ final class EarlierWriters {
         }
         return Stream.concat(writers.stream().filter(writer -> !writer.equals(own)), Stream.of(own))
                 .toList();
+    }
+
+    /** The events and rows that a join holds are not rebuilt from their fields. */
+    private static void requireSameRecords(JobSchema own, List<JobSchema> exported, String stage) {
+        for (JobSchema writer : exported) {
+            Optional<String> obstacle = Compatibility.ofRecordsFrom(only(stage, own), only(stage, writer));
+            if (obstacle.isPresent()) {
+                throw refusal(obstacle.get());
+            }
+        }
+    }
+
+    private static JobSchema only(String stage, JobSchema schema) {
+        return new JobSchema(
+                schema.stages().stream().filter(it -> it.name().equals(stage)).toList(), List.of(), true);
     }
 
     /** A cell that is rebuilt still has the end that was exported. */

@@ -14,6 +14,8 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.worker.join.JoinState;
+import dev.tidewater.engine.worker.join.JoinTimer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -65,6 +67,7 @@ public final class StageLayout {
     private final int firstPartition;
     private final int partitions;
     private final Map<String, State> states = new LinkedHashMap<>();
+    private volatile boolean keepsRecordBytes;
 
     StageLayout(Job job, Stage<?, ?> stage, int firstPartition, int partitions) {
         this.stage = stage;
@@ -102,6 +105,21 @@ public final class StageLayout {
             throw new IllegalArgumentException("stage " + stage.name() + " has no keys, so it can have no state");
         }
         return firstPartition + Keys.partition(stage.partitioner(), key, 0, key.length, partitions);
+    }
+
+    /** What a join keeps while one of its sides is ahead, if this is the name of some. An export has it as bytes. */
+    public Optional<State> ofJoin(String name) {
+        Optional<State> state = JoinState.AS_BYTES.stream()
+                .filter(spec -> stage.tableLookup() != null && spec.name().equals(name))
+                .findAny()
+                .map(spec -> new State(spec, Optional.empty()));
+        state.ifPresent(_ -> keepsRecordBytes = true);
+        return state;
+    }
+
+    /** Whether some cells hold values of the stage's internal topic, as the exported code encoded them. */
+    boolean keepsRecordBytes() {
+        return keepsRecordBytes;
     }
 
     public boolean declares(String name) {
@@ -156,7 +174,8 @@ public final class StageLayout {
     }
 
     public void requireCanFire(Timer timer) {
-        if (stage.onTimer() == null) {
+        if (stage.onTimer() == null
+                && (stage.tableLookup() == null || JoinTimer.of(timer).isEmpty())) {
             throw new IllegalArgumentException(
                     "stage " + stage.name() + " has no onTimer(...), so it can have no timers");
         }

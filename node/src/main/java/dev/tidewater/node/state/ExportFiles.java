@@ -11,6 +11,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.time.TimerHold;
+import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.node.importing.Cell;
 import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.Lanes;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -284,6 +286,12 @@ public final class ExportFiles implements Import.Source {
 
     private Optional<Cell> readState(StageLayout stage, byte[] key, boolean isEntry, ExportLine line, long origin) {
         String name = line.text("state");
+        Optional<StageLayout.State> ofJoin = JoinState.includes(name) ? stage.ofJoin(name) : Optional.empty();
+        if (ofJoin.isPresent()) {
+            byte[] at = isEntry ? bytesOf(line, "at", Codecs.BYTES) : WHOLE;
+            return Optional.of(
+                    Cell.of(key, ofJoin.get(), at, bytesOf(line, "value", Codecs.BYTES), OptionalLong.empty(), origin));
+        }
         Object value = line.fields().get("value");
         boolean isAbandoned = Objects.equals(line.fields().get("abandoned"), true);
         if (isAbandoned && !undeclared.contains(name)) {

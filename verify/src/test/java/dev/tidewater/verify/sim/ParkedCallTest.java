@@ -16,12 +16,14 @@ import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.join.Joins;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -167,6 +169,13 @@ class ParkedCallTest {
         Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES).process((_, _, context) -> function.accept(context));
         JobTopology layout = new JobTopology("test", List.of(new JobTopology.Input("in", "in", 1, false)), List.of());
         return new JobCall<>(
-                job, job.stages().getFirst(), layout, () -> 0, _ -> 1 << 20, new StateAccess.Shared(), coroutines);
+                job,
+                job.stages().getFirst(),
+                layout,
+                () -> 0,
+                new Joins(job, layout, new ProgressClock(0, () -> 0)),
+                _ -> 1 << 20,
+                new StateAccess.Shared(),
+                coroutines);
     }
 }

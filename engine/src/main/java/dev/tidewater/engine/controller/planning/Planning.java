@@ -1,12 +1,14 @@
 package dev.tidewater.engine.controller.planning;
 
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
@@ -20,6 +22,10 @@ public final class Planning {
     private final CommandQueue orders;
     private final JoinsAndLeaves joinsAndLeaves;
     private final Autoscaler autopilot;
+    private final ControlState state;
+
+    /** This leader's own plans cut none, so it looks only until it finds none. */
+    private boolean mayCutKeyGroups = true;
 
     /** @param fence ends a worker's term, for a reason */
     public Planning(
@@ -30,6 +36,7 @@ public final class Planning {
             BiConsumer<Member, String> fence) {
         ConnectionWarmup introductions = new ConnectionWarmup(context, roster);
         this.plans = new Plans(context, roster, introductions, scaling.useAllWorkers());
+        this.state = context.state();
         this.orders = new CommandQueue(plans, introductions);
         this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, scaling.useAllWorkers(), fence);
         this.autopilot = new Autoscaler(context, roster, plans, scaling);
@@ -43,6 +50,10 @@ public final class Planning {
     /** Plans for the workers that have failed, stopped or joined. */
     public void tick() {
         joinsAndLeaves.tick();
+        if (mayCutKeyGroups && state.layout().has(Feature.ALIGNED_JOINS)) {
+            mayCutKeyGroups = plans.proposer().cutsKeyGroups();
+            plans.enactWhenIntroduced(plans.proposer()::alignKeyGroups);
+        }
     }
 
     public void take(Request.Order order, Consumer<Verdict> then) {

@@ -51,7 +51,7 @@ final class Plans {
         this.introductions = introductions;
         this.holdings = new Holdings(state, roster);
         this.sharedFailover = new SharedFailover(context, roster, holdings);
-        this.proposer = new Proposer(state, roster, candidates, holdings, useAllWorkers);
+        this.proposer = new Proposer(state, roster, candidates, holdings, useAllWorkers, context.job());
         this.lastOrder = state.plan().order();
         verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0, 0));
     }

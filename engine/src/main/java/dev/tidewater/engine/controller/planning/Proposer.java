@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.planning;
 
+import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.controller.placement.KeyGroupAlignment;
 import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.placement.Planner;
 import dev.tidewater.engine.controller.placement.StageBalancer;
+import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
@@ -31,6 +33,7 @@ final class Proposer {
     private final Candidates candidates;
     private final Holdings holdings;
     private final boolean useAllWorkers;
+    private final Job job;
     private @Nullable Forecast forecast;
 
     /** A layout that new owners have prepared for. Planned again a moment later, it could come out quite differently. */
@@ -41,7 +44,9 @@ final class Proposer {
             HeartbeatTracker roster,
             Candidates candidates,
             Holdings holdings,
-            boolean useAllWorkers) {
+            boolean useAllWorkers,
+            Job job) {
+        this.job = job;
         this.useAllWorkers = useAllWorkers;
         this.state = state;
         this.roster = roster;
@@ -87,6 +92,26 @@ final class Proposer {
 
     Proposal.Change balance(String reason, int wanted, List<Term> workers) {
         return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers));
+    }
+
+    /** Moves the cuts that an earlier build made within the key groups of a join's stage, once every range has an owner. */
+    Optional<Proposal.Change> alignKeyGroups() {
+        if (candidates.hasOrphans() || !cutsKeyGroups()) {
+            return Optional.empty();
+        }
+        List<Placement> current = holdings.current().stream()
+                .map(holding -> new Placement(holding.range(), holding.owner().orElseThrow()))
+                .toList();
+        return Optional.of(new Proposal.Change(
+                "align key groups", candidates.wanted(), candidates.active(), List.of(), grained(current)));
+    }
+
+    boolean cutsKeyGroups() {
+        return state.tenures().stream()
+                .anyMatch(tenure -> tenure.isCurrent()
+                        && KeyGroups.isCutBy(tenure.range().slice())
+                        && state.layout()
+                                .keepsKeyGroupsWhole(job, tenure.range().partition()));
     }
 
     private Proposal rescale(int wanted) {
@@ -193,6 +218,6 @@ final class Proposer {
     }
 
     private List<Placement> grained(List<Placement> layout) {
-        return KeyGroupAlignment.of(layout, state.layout()::hasTimers);
+        return KeyGroupAlignment.of(layout, partition -> state.layout().keepsKeyGroupsWhole(job, partition));
     }
 }

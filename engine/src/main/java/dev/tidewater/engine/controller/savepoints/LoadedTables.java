@@ -1,12 +1,12 @@
 package dev.tidewater.engine.controller.savepoints;
 
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import dev.tidewater.engine.protocol.JobTopology;
-import java.util.List;
-import dev.tidewater.engine.port.Log;
-import dev.tidewater.engine.storage.savepoint.Savepoint;
 
 /**
  * Spares a job from a savepoint the load of the tables that it has already. A load shows the stream every row that the table has
@@ -20,25 +20,34 @@ final class LoadedTables {
      *
      * @param extents of the new job's partitions
      */
-    static JobTopology noteIn(JobTopology topology, Savepoint savepoint, List<StageStart.Mode> modes, List<Log.Extent> extents) {
-        boolean isImport = savepoint.publisher().map(Savepoint.Publisher::isOfImport).orElse(true);
-        IntPredicate hadBegun = stage -> modes.get(stage) == StageStart.Mode.RESUME && isPastItsStart(topology, savepoint, stage, extents);
+    static JobTopology noteIn(
+            JobTopology topology, Savepoint savepoint, List<StageStart.Mode> modes, List<Log.Extent> extents) {
+        boolean isImport =
+                savepoint.publisher().map(Savepoint.Publisher::isOfImport).orElse(true);
+        IntPredicate hadBegun = stage ->
+                modes.get(stage) == StageStart.Mode.RESUME && isPastItsStart(topology, savepoint, stage, extents);
         IntPredicate goesOn = stage -> modes.get(stage) == StageStart.Mode.INTERNAL
                 || (isImport ? hadBegun.test(stage) : modes.get(stage) == StageStart.Mode.RESUME);
         JobTopology result = topology;
         for (int stage = 0; stage < modes.size(); stage++) {
             InputState input = topology.inputs().get(stage).state();
-            if (!input.awaits().isEmpty() && hadBegun.test(stage) && input.awaits().stream().allMatch(goesOn::test)) {
+            if (!input.awaits().isEmpty()
+                    && hadBegun.test(stage)
+                    && input.awaits().stream().allMatch(goesOn::test)) {
                 result = result.with(stage, input.withAwaits(List.of()));
             }
         }
         return result;
     }
 
-    private static boolean isPastItsStart(JobTopology topology, Savepoint savepoint, int stage, List<Log.Extent> extents) {
-        int partitions = Math.min(savepoint.inputs().get(stage).partitions(), topology.inputs().get(stage).partitions());
+    private static boolean isPastItsStart(
+            JobTopology topology, Savepoint savepoint, int stage, List<Log.Extent> extents) {
+        int partitions = Math.min(
+                savepoint.inputs().get(stage).partitions(),
+                topology.inputs().get(stage).partitions());
         return IntStream.range(0, partitions).anyMatch(partition -> {
-            long start = extents.get(topology.firstPartitionOf(stage) + partition).start();
+            long start =
+                    extents.get(topology.firstPartitionOf(stage) + partition).start();
             return savepoint.partsOf(stage, partition).stream().anyMatch(part -> part.offset() > start);
         });
     }

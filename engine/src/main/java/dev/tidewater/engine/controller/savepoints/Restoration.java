@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -89,7 +90,12 @@ public final class Restoration {
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
                             Consumer<Starts.Found> begin = found ->
                                     GrownOutputs.noteIn(found.applyTo(layout), savepoint, ports.log(), restored -> {
-                                        decide(context, origin, savepoint, restored, found.parts());
+                                        decide(
+                                                context,
+                                                origin,
+                                                savepoint,
+                                                LoadedTables.noteIn(restored, savepoint, found.modes(), extents),
+                                                found.parts());
                                         found.skips()
                                                 .forEach(skip -> context.decisions()
                                                         .decide(new ControlEvent.RemedyApplied(skip)));
@@ -109,7 +115,8 @@ public final class Restoration {
     private static void decide(
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology layout, List<Checkpoint> parts) {
         List<Checkpoint> starts = new ArrayList<>();
-        for (Checkpoint part : cutBetweenGrains(parts, layout)) {
+        for (Checkpoint part :
+                cutBetweenGrains(parts, partition -> layout.keepsKeyGroupsWhole(context.job(), partition))) {
             starts.add(Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part)));
         }
         LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
@@ -137,7 +144,7 @@ public final class Restoration {
     }
 
     /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. */
-    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, JobTopology layout) {
+    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, IntPredicate hasTimers) {
         List<Checkpoint> cut = new ArrayList<>();
         parts.stream()
                 .collect(Collectors.groupingBy(part -> part.range().partition(), TreeMap::new, Collectors.toList()))
@@ -145,7 +152,7 @@ public final class Restoration {
                     boolean cutsAGrain = own.stream()
                             .map(part -> part.range().slice().from())
                             .anyMatch(bound -> KeyGroups.nearestBound(bound) != bound);
-                    if (cutsAGrain && layout.hasTimers(partition)) {
+                    if (cutsAGrain && hasTimers.test(partition)) {
                         cut.add(Checkpoint.inherit(own.getFirst().epoch(), Range.whole(partition), own));
                     } else {
                         cut.addAll(own);

@@ -5,7 +5,6 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.OutputLimits;
-import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.OutputBytes;
 import dev.tidewater.engine.worker.cache.Unencoded;
 import java.util.ArrayList;
@@ -15,7 +14,14 @@ import java.util.function.IntUnaryOperator;
 
 /** The records that one call emitted, kept apart until it has returned. */
 final class Emissions {
+    /** Makes the value of a record in an internal topic. */
+    interface Envelopes {
+        /** @param output its place among the job's */
+        byte[] around(byte[] value, int output);
+    }
+
     private final Stage<?, ?> stage;
+    private final Envelopes envelopes;
     private final List<Output<?, ?>> outputs;
 
     /** The place of each of the stage's outputs among the job's. */
@@ -28,7 +34,13 @@ final class Emissions {
     private final List<Emitted> emitted = new ArrayList<>();
     private long emittedBytes;
 
-    Emissions(Job job, Stage<?, ?> stage, IntUnaryOperator maxRecordBytes, BooleanSupplier hasHugeKey) {
+    Emissions(
+            Job job,
+            Stage<?, ?> stage,
+            IntUnaryOperator maxRecordBytes,
+            BooleanSupplier hasHugeKey,
+            Envelopes envelopes) {
+        this.envelopes = envelopes;
         this.hasHugeKey = hasHugeKey;
         this.maxRecordBytes = maxRecordBytes;
         this.stage = stage;
@@ -50,7 +62,7 @@ final class Emissions {
     }
 
     /** @param keyIsHot whether an upsert is likely to be replaced within its commit, so that encoding is best put off */
-    <K, V> void add(Output<K, V> output, K key, V value, long timestampMillis, boolean keyIsHot) {
+    <K, V> void add(Output<K, V> output, K key, V value, boolean keyIsHot) {
         int place = outputs.indexOf(output);
         if (place < 0) {
             throw new IllegalArgumentException(
@@ -64,7 +76,7 @@ final class Emissions {
             keep(new Emitted.LateUpsert(index, late), late.mostBytes());
         } else {
             byte[] encoded = OutputBytes.ofValue(output, value);
-            byte[] valueBytes = output.isInternal() ? Envelope.ofEvent(timestampMillis, encoded) : encoded;
+            byte[] valueBytes = output.isInternal() ? envelopes.around(encoded, index) : encoded;
             int bytes = keyBytes.length + valueBytes.length;
             if (bytes > maxBytes) {
                 throw tooLarge(output, bytes, maxBytes);

@@ -41,6 +41,10 @@ import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.PinnedPages;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.cache.WriteSet;
+import dev.tidewater.engine.worker.join.AlignedJoin;
+import dev.tidewater.engine.worker.join.JoinState;
+import dev.tidewater.engine.worker.join.JoinTimer;
+import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -89,6 +93,7 @@ public final class JobCall<K, V> implements Context {
     private final PinnedPages pins = new PinnedPages();
     private final TimerChanges timers;
     private final Emissions emissions;
+    private final JoinCall<K, V> joinCall;
 
     private final ServiceReplies replies = new ServiceReplies();
 
@@ -113,6 +118,7 @@ public final class JobCall<K, V> implements Context {
             Stage<K, V> stage,
             JobTopology layout,
             TimeOfDay clock,
+            Joins joins,
             IntUnaryOperator maxRecordBytes,
             StateAccess.Shared shared,
             Function<Runnable, Coroutine> coroutines) {
@@ -126,11 +132,12 @@ public final class JobCall<K, V> implements Context {
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
         this.access = new StateAccess(shared, new Misses(), parking::requireItsThread, this::check);
-        this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey);
+        this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey, this::envelope);
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresInEventTime();
+        this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, this));
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 
@@ -249,6 +256,7 @@ public final class JobCall<K, V> implements Context {
         pins.release();
         pinning = false;
         access.clear();
+        joinCall.clear();
         emissions.clear();
         key = null;
         records = null;
@@ -293,6 +301,11 @@ public final class JobCall<K, V> implements Context {
         return access.prefetches();
     }
 
+    /** The event that a join's timer has taken out of the state. If it was rejected, the call's writes only delete it. */
+    public Optional<JoinState.HeldEvent> releasedEvent() {
+        return joinCall.released();
+    }
+
     public List<Emitted> emitted() {
         return emissions.records();
     }
@@ -301,7 +314,7 @@ public final class JobCall<K, V> implements Context {
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
         parking.requireItsThread();
         // Unencoded values are counted at their most, so only the first few are left so.
-        emissions.add(output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+        emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
         // The exact limit is checked at the end. This only stops a call before it fills the heap.
         if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
             throw tooLarge();
@@ -357,7 +370,14 @@ public final class JobCall<K, V> implements Context {
         return keyState().state(spec);
     }
 
+    private byte[] envelope(byte[] value, int output) {
+        return joinCall.envelope(value, output, timestampMillis, timer, records, index);
+    }
+
     private void check(StateSpec spec) {
+        if (stage.isInternal() && JoinState.includes(spec.name())) {
+            return;
+        }
         Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
         if (obstacle.isEmpty() && (timer == null || !StoredExpiry.isSweep(timer))) {
             // A sweep deletes only what both clocks call expired.
@@ -377,17 +397,22 @@ public final class JobCall<K, V> implements Context {
         return unlessRefused(runCode());
     }
 
-    private Outcome runCode() {
-        CachedKey ofKey = Objects.requireNonNull(key);
+    private void begin(CachedKey ofKey) {
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         timers.begin(watermark, leastNowMillis);
         emissions.clear();
         replies.rewind();
         refusal = null;
+        joinCall.begin();
+    }
+
+    private Outcome runCode() {
+        CachedKey ofKey = Objects.requireNonNull(key);
+        begin(ofKey);
         try {
             Outcome outcome = Outcome.DONE;
             if (timer != null) {
-                callTimerFunction(ofKey, timer);
+                outcome = callForTimer(ofKey, timer);
             } else if (!callFunction(Objects.requireNonNull(records))) {
                 outcome = new Outcome.Late();
             }
@@ -430,8 +455,45 @@ public final class JobCall<K, V> implements Context {
             }
             return false;
         }
-        stage.function().process(decodedKey, value, this);
+        if (!joinCall.takeRecord(decodedKey, Objects.requireNonNull(key).hash(), value, batch, index)) {
+            stage.function().process(decodedKey, value, this);
+        }
         return true;
+    }
+
+    private Outcome callForTimer(CachedKey ofKey, Timer due) throws Exception {
+        Optional<JoinTimer> ofJoin = stage.isInternal() ? JoinTimer.of(due) : Optional.empty();
+        if (ofJoin.isEmpty()) {
+            callTimerFunction(ofKey, due);
+            return Outcome.DONE;
+        }
+        JoinState.HeldEvent event = joinCall.takeTimer(ofJoin.get()).orElse(null);
+        if (event == null || ofJoin.get().kind() == JoinTimer.Kind.DROP) {
+            return Outcome.DONE;
+        }
+        return ofJoin.get().kind() == JoinTimer.Kind.DEAD_LETTER
+                ? new Outcome.Rejected(Outcome.Rejected.SKIPPED)
+                : joinHeld(ofKey, ofJoin.get(), event);
+    }
+
+    private Outcome joinHeld(CachedKey ofKey, JoinTimer due, JoinState.HeldEvent event) {
+        timestampMillis = event.timestampMillis();
+        try {
+            joinCall.join(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), event);
+            if (isTooLarge(ofKey)) {
+                throw tooLarge();
+            }
+            return Outcome.DONE;
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
+            Outcome outcome = parking.isAbandoned() ? Outcome.DONE : outcomeOf(e);
+            if (outcome instanceof Outcome.Rejected) {
+                // Nothing that the job did may count, but the event must leave the state.
+                begin(ofKey);
+                var _ = joinCall.takeTimer(due);
+            }
+            return outcome;
+        }
     }
 
     private void callTimerFunction(CachedKey ofKey, Timer due) throws Exception {
@@ -475,11 +537,9 @@ public final class JobCall<K, V> implements Context {
             throw new BadRecordException("it is in an internal topic, but not in a format that this build writes");
         }
         timestampMillis = Envelope.timestampOf(records, index);
+        int header = Envelope.headerBytes(records, index);
         return stage.valueCodec()
-                .decode(
-                        records.data(),
-                        records.valueStarts()[index] + Envelope.HEADER_BYTES,
-                        records.valueLengths()[index] - Envelope.HEADER_BYTES);
+                .decode(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
     }
 
     private boolean isTooLarge(CachedKey key) {

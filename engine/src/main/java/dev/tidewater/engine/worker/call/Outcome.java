@@ -21,7 +21,9 @@ public sealed interface Outcome {
     /** It only peeks, and has come to state that is in memory. It is not to be resumed. */
     record Peeked() implements Waits {}
 
-    record Rejected(String reason) implements Outcome {}
+    record Rejected(String reason) implements Outcome {
+        public static final String SKIPPED = "an operator skipped it";
+    }
 
     record Late() implements Outcome {}
 

@@ -17,9 +17,11 @@ import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.FutureRecords;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.cache.StateAccess;
+import dev.tidewater.engine.worker.join.Joins;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -46,6 +48,7 @@ public final class Stages {
     private final Job job;
     private final JobTopology layout;
     private final JobClock clock;
+    private final Joins joins;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
     /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
@@ -67,13 +70,14 @@ public final class Stages {
             throw new IllegalStateException("this worker's job has the stages " + names
                     + ", which are not those of the running job. Run the same job on every node");
         }
+        this.joins = new Joins(job, layout, new ProgressClock(loop.wallMillis(), loop::nanos));
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, Coroutine::plain));
+            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, loop::coroutine)));
         }
     }
 
@@ -115,6 +119,10 @@ public final class Stages {
         return clock;
     }
 
+    public Joins joins() {
+        return joins;
+    }
+
     public JobTopology layout() {
         return layout;
     }
@@ -142,13 +150,16 @@ public final class Stages {
 
     /** Empty for a stage that reads a Kafka topic without event time. */
     public Optional<WatermarkRule> newWatermarkRule(
-            int partition, LongSupplier commits, UnaryOperator<BoundedLateness.Timestamps> guard) {
+            int partition,
+            LongSupplier commits,
+            UnaryOperator<BoundedLateness.Timestamps> guard,
+            Frontier.Reader reader) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
             return Optional.ofNullable(stage.eventTime())
                     .map(time -> boundedLateness(stage, time, partition, commits, guard));
         }
-        return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
+        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
     }
 
     /** The partitions of the stages that write to a stage's internal topic. */

@@ -132,7 +132,7 @@ public final class TimerChanges implements Timers {
 
     private Timer usable(Timer timer) {
         checkThread.run();
-        if (stage.onTimer() == null) {
+        if (stage.onTimer() == null && stage.tableLookup() == null) {
             throw new IllegalStateException("stage " + stage.name() + " uses a timer but has no onTimer(...)");
         }
         if (timer.domain() == Timer.Domain.EVENT_TIME && !hasEventTime) {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.join.JoinState;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,14 @@ public final class DeadLetterWriter {
                 new DeadLetter(partition.index(), offset, failed.key(), null, failed.timer() + ": " + reason)));
     }
 
+    /** An event that a join had held becomes the same letter as if it had been rejected on its arrival. */
+    public boolean add(byte[] key, JoinState.HeldEvent event, String reason) {
+        return count(add(
+                stage.deadLetterTopic(),
+                new DeadLetter(partition.index(), event.offset(), key, event.value(), reason)
+                        .withTimestamp(event.timestampMillis())));
+    }
+
     public boolean addLate(Records records, int index, long watermark) {
         boolean added = add(stage.lateTopic(), records, index, "late: the watermark was " + watermark);
         if (added) {
@@ -58,7 +67,7 @@ public final class DeadLetterWriter {
     }
 
     private boolean add(@Nullable String topic, Records records, int index, String reason) {
-        int header = stage.isInternal() && Envelope.holdsEvent(records, index) ? Envelope.HEADER_BYTES : 0;
+        int header = stage.isInternal() ? Envelope.headerBytes(records, index) : 0;
         byte[] key = copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
         byte[] value =
                 copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);

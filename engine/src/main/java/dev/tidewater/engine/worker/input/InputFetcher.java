@@ -300,14 +300,20 @@ public final class InputFetcher {
         }
     }
 
+    /** Whether it reads more for a queue even if nothing is taken out. */
+    public boolean readsOnFor(InputQueue queue) {
+        return hasRoomIn(queue) && queue.nextRecordBytes() == 0;
+    }
+
+    private boolean hasRoomIn(InputQueue queue) {
+        return queue.queuedBytes() < readAheadBytes() && budget.hasRoomIn(queue);
+    }
+
     private boolean wantsRead(InputQueue queue, long now) {
         if (queue.isBlocked() || isTruncated(queue)) {
             return false;
         }
-        if (queue.readOffset() < 0
-                || queue.queuedBytes() >= readAheadBytes()
-                || !budget.hasRoomIn(queue)
-                || now < queue.retryAtNanos) {
+        if (queue.readOffset() < 0 || !hasRoomIn(queue) || now < queue.retryAtNanos) {
             return false;
         }
         for (From inFlight : readsInFlight.getOrDefault(queue.partition(), List.of())) {

@@ -1,18 +1,18 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.Arrays;
 import dev.tidewater.api.Context;
-import dev.tidewater.engine.time.Envelope;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.TableLookup;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinState.Summary;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between one call and the function of a join's stage. A change is applied at once, and leaves the row that it replaces in
@@ -88,7 +88,11 @@ public final class AlignedJoin<K, V> {
         long number = summary.nextEvent();
         long dueMillis = Math.max(source.readMillis(), summary.lastDueMillis());
         long holdMillis = Math.max(context.timestampMillis(), context.timers().watermarkMillis() + 1);
-        context.state(JoinState.EVENTS).put(number, new HeldEvent(source, offset, context.timestampMillis(), holdMillis, input.streamMillis(), value));
+        context.state(JoinState.EVENTS)
+                .put(
+                        number,
+                        new HeldEvent(
+                                source, offset, context.timestampMillis(), holdMillis, input.streamMillis(), value));
         context.timers().set(new JoinTimer(JoinTimer.Kind.JOIN, dueMillis, number).toTimer());
         if (hasEventTime) {
             context.timers().set(new JoinTimer(JoinTimer.Kind.WATERMARK, holdMillis, number).toTimer());
@@ -110,7 +114,8 @@ public final class AlignedJoin<K, V> {
 
     private void keepReplacedRow(JoinInput input, TableLookup<K, V> lookup, SourceTime change, Summary summary) {
         RowHistory history = RowHistory.of(context);
-        boolean isSeenByAll = !change.hasStamp() || (!summary.holdsEvents() && change.readMillis() < input.streamMillis());
+        boolean isSeenByAll =
+                !change.hasStamp() || (!summary.holdsEvents() && change.readMillis() < input.streamMillis());
         if (isSeenByAll) {
             if (summary.keepsRows()) {
                 history.rows().clear();

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.worker.input.InputQueue;
 
 /**
  * The progress of a range that reads one of the job's inputs. It has come to a time once it has reached an end of its partition that

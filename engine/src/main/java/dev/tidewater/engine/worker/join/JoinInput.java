@@ -1,25 +1,25 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.api.TableLookup;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.CoverageSink;
-import java.time.Duration;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.RangeWatermark;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.input.InputQueue;
-import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.keyspace.Keys;
+import java.time.Duration;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.Optional;
-import dev.tidewater.engine.time.ProgressClock;
-import dev.tidewater.engine.time.RangeWatermark;
-import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.time.SourceTime;
-import dev.tidewater.api.TableLookup;
-import dev.tidewater.api.Timer;
-import dev.tidewater.engine.time.WatermarkRule;
+import java.util.function.LongSupplier;
 
 /**
  * What one range of a join's stage knows of its two sides.
@@ -58,7 +58,11 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** No event that it holds, or has inherited, waits for a later time. */
     private long lastDueMillis;
 
+    private boolean hadTurn;
+
+    /** When, by both clocks, it was last seen to hold no event that had waited long. */
     private long clearMillis;
+
     private long clearNanos = Long.MIN_VALUE;
 
     JoinInput(
@@ -137,11 +141,17 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
      */
     public boolean tick(Optional<Timer> firstTimer, long nowNanos) {
         firstTimer.flatMap(JoinTimer::of).ifPresent(timer -> clock.observe(timer.setMillis()));
-        if (!holdsEvents() || timerLimitMillis() >= clearMillis || clearNanos == Long.MIN_VALUE) {
+        // A range that is paused or stopped waits for something else.
+        boolean isAtWork = hadTurn;
+        hadTurn = false;
+        if (!isAtWork || !holdsEvents() || timerLimitMillis() >= clearMillis || clearNanos == Long.MIN_VALUE) {
             clearMillis = clock.nowMillis();
             clearNanos = nowNanos;
         }
-        return firstTimer.filter(timer -> timer.atMillis() <= clock.nowMillis()).isPresent();
+        return isAtWork
+                && firstTimer
+                        .filter(timer -> timer.atMillis() <= clock.nowMillis())
+                        .isPresent();
     }
 
     /** Names what its events wait for, once they have done so for long. */
@@ -153,12 +163,13 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
             return Optional.empty();
         }
         int slowest = table.slowestPartition();
-        return Optional.of(("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
-                        + " (p%d). See what that partition waits for; the join then goes on by itself")
-                .formatted(
-                        topology.locate(slowest).index(),
-                        topology.inputs().get(topology.stageOf(slowest)).stage(),
-                        slowest));
+        return Optional.of(
+                ("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
+                                + " (p%d). See what that partition waits for; the join then goes on by itself")
+                        .formatted(
+                                topology.locate(slowest).index(),
+                                topology.inputs().get(topology.stageOf(slowest)).stage(),
+                                slowest));
     }
 
     /** Whether the row of the event at an offset has had every change that Kafka had acknowledged when the event was read. */
@@ -174,6 +185,10 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
 
     long nowMillis() {
         return clock.nowMillis();
+    }
+
+    void onTurn() {
+        hadTurn = true;
     }
 
     void onHeld(long dueMillis) {
@@ -192,6 +207,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     private boolean isChange(Records records, int index) {
         int header = Envelope.headerBytes(records, index);
         return header > 0
-                && lookup.isChange(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
+                && lookup.isChange(
+                        records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
     }
 }

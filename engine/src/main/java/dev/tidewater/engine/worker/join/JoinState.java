@@ -1,15 +1,15 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import java.util.function.Function;
-import java.util.List;
 import dev.tidewater.api.MapSpec;
-import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.time.SourceTime;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * What a join keeps for a key, besides its row, while one side is ahead of the other. These are ordinary cells, so they move and are
@@ -91,18 +91,21 @@ public final class JoinState {
      * @param streamMillis the stream's progress when it arrived, so that it and all later events were sent after this
      * @param value as it was in the join's topic
      */
-    public record HeldEvent(SourceTime source, long offset, long timestampMillis, long holdMillis, long streamMillis, byte[] value) {
+    public record HeldEvent(
+            SourceTime source, long offset, long timestampMillis, long holdMillis, long streamMillis, byte[] value) {
         private byte[] toBytes() {
             return source.writeTo(ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + value.length))
                     .putLong(offset)
                     .putLong(timestampMillis)
-                    .putLong(holdMillis).putLong(streamMillis)
+                    .putLong(holdMillis)
+                    .putLong(streamMillis)
                     .put(value)
                     .array();
         }
 
         private static HeldEvent read(ByteBuffer in) {
-            return new HeldEvent(SourceTime.readFrom(in), in.getLong(), in.getLong(), in.getLong(), in.getLong(), rest(in));
+            return new HeldEvent(
+                    SourceTime.readFrom(in), in.getLong(), in.getLong(), in.getLong(), in.getLong(), rest(in));
         }
     }
 
@@ -119,7 +122,10 @@ public final class JoinState {
         }
 
         private byte[] toBytes() {
-            return ByteBuffer.allocate(Long.BYTES + value.length).putLong(replacedMillis).put(value).array();
+            return ByteBuffer.allocate(Long.BYTES + value.length)
+                    .putLong(replacedMillis)
+                    .put(value)
+                    .array();
         }
 
         private static EarlierRow read(ByteBuffer in) {

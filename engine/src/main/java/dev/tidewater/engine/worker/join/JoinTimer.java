@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.api.Timer;
 import java.util.HexFormat;
 import java.util.Optional;
-import dev.tidewater.api.Timer;
 
 /**
  * A timer that a join has set. Its tag is U+0002, the letter of its kind and its number in hex. No job's timer and no operator's has
@@ -40,7 +40,8 @@ public record JoinTimer(Kind kind, long atMillis, long number) {
         if (tag.length() == TAG_LENGTH && tag.charAt(0) == TAG_START && tag.indexOf('.') < 0) {
             for (Kind kind : Kind.values()) {
                 if (kind.letter == tag.charAt(1)) {
-                    return Optional.of(new JoinTimer(kind, timer.atMillis(), HexFormat.fromHexDigitsToLong(tag, 2, TAG_LENGTH)));
+                    return Optional.of(
+                            new JoinTimer(kind, timer.atMillis(), HexFormat.fromHexDigitsToLong(tag, 2, TAG_LENGTH)));
                 }
             }
         }

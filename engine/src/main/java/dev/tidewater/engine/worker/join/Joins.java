@@ -1,23 +1,23 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import dev.tidewater.engine.port.CoverageSink;
-import dev.tidewater.engine.time.Envelope;
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.worker.input.InputQueue;
-import java.util.stream.IntStream;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.keyspace.KeyGroups;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.Output;
-import dev.tidewater.engine.time.ProgressClock;
-import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.TableLookup;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.port.CoverageSink;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A job's joins with tables, as one term sees them: which stages lead to one, and what those send along with their records. */
 public final class Joins {
@@ -57,7 +57,8 @@ public final class Joins {
     public void update(JobTopology latest) {
         topology = latest;
         involved.stream()
-                .forEach(stage -> loadMillis[stage] = isLoading(stage) ? Long.MAX_VALUE : Math.min(loadMillis[stage], clock.nowMillis()));
+                .forEach(stage -> loadMillis[stage] =
+                        isLoading(stage) ? Long.MAX_VALUE : Math.min(loadMillis[stage], clock.nowMillis()));
     }
 
     public ProgressClock clock() {
@@ -90,12 +91,21 @@ public final class Joins {
         if (lookup == null || KeyGroups.isCutBy(input.range().slice())) {
             return progressOf(job.sendersTo(stage).stream().map(Stage::name).toList(), input);
         }
-        return new JoinInput(input, lookup, clock, coverage, progressOf(lookup.sides().stream(), input), progressOf(lookup.sides().table(), input));
+        return new JoinInput(
+                input,
+                lookup,
+                clock,
+                coverage,
+                progressOf(lookup.sides().stream(), input),
+                progressOf(lookup.sides().table(), input));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */
     public void beginTurn(InputProgress range) {
         running = range;
+        if (range instanceof JoinInput join) {
+            join.onTurn();
+        }
     }
 
     /** Of the range that makes a call in this stage now. */
@@ -111,13 +121,16 @@ public final class Joins {
     /** Of a record that has just been read from one of the job's inputs, or of a timer that fires. */
     public SourceTime newSource(long stampMillis, @Nullable InputProgress range) {
         wantProgress();
-        return new SourceTime(stampMillis, range == null ? WatermarkRule.NONE : range.deliveredMillis(), clock.nowMillis());
+        return new SourceTime(
+                stampMillis, range == null ? WatermarkRule.NONE : range.deliveredMillis(), clock.nowMillis());
     }
 
     /** The rows that a new job loads lose their stamps, so that every event sees them. */
     public byte[] envelope(int output, long timestampMillis, SourceTime source, byte[] value) {
         TableLookup<?, ?> lookup = job.stages().get(readers[output]).tableLookup();
-        boolean isLoaded = lookup != null && source.readMillis() <= loadMillis[readers[output]] && lookup.isChange(value, 0, value.length);
+        boolean isLoaded = lookup != null
+                && source.readMillis() <= loadMillis[readers[output]]
+                && lookup.isChange(value, 0, value.length);
         return Envelope.ofEvent(timestampMillis, isLoaded ? source.withoutStamp() : source, value);
     }
 
@@ -144,7 +157,9 @@ public final class Joins {
     }
 
     private IntStream partitionsOf(List<String> stages) {
-        return involved.stream().filter(stage -> stages.contains(job.stages().get(stage).name())).flatMap(topology::partitionsOf);
+        return involved.stream()
+                .filter(stage -> stages.contains(job.stages().get(stage).name()))
+                .flatMap(topology::partitionsOf);
     }
 
     private int readerOf(Output<?, ?> output) {

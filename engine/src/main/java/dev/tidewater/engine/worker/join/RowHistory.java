@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.join;
 
 import dev.tidewater.api.KeyState;
-import java.util.Map;
 import dev.tidewater.api.MapState;
-import java.util.Optional;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * The earlier versions of one key's row, within one call. An event sees the last change, in the order of the table's topic, that is
@@ -30,7 +30,8 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
      * @return false if there were none
      */
     boolean supersedeFrom(long stampMillis) {
-        Optional<Map.Entry<Long, EarlierRow>> oldest = rows.scan(stampMillis, null).first();
+        Optional<Map.Entry<Long, EarlierRow>> oldest =
+                rows.scan(stampMillis, null).first();
         if (oldest.isPresent()) {
             rows.removeRange(stampMillis, null);
             rows.put(stampMillis, oldest.get().getValue());
@@ -45,7 +46,8 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         long low = event.stampMillis();
         long high = newestStampMillis;
         for (long after = low; low < high; after = low + (high - low) / 2) {
-            Optional<Map.Entry<Long, EarlierRow>> next = rows.scan(after + 1, null).first();
+            Optional<Map.Entry<Long, EarlierRow>> next =
+                    rows.scan(after + 1, null).first();
             if (next.isEmpty() || next.get().getValue().matters(event.sentAfterMillis())) {
                 seen = next.map(entry -> entry.getValue().value());
                 high = after;

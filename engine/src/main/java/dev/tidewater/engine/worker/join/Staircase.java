@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import dev.tidewater.engine.time.WatermarkRule;
 
 /** A time that rises as a position is reached. It forgets steps rather than grow without bound, which only makes the time rise later. */
 final class Staircase {

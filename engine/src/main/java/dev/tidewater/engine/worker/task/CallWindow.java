@@ -308,7 +308,7 @@ final class CallWindow {
     private boolean searchEvents() {
         long before = calls.lastEventOffset();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
-            long wallMillis = timers == null ? 0 : workshop.stages().clock().nowMillis();
+            long wallMillis = timers == null ? 0 : timers.nowMillis();
             input.lookAhead((batch, index, watermark) -> {
                 CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
@@ -328,7 +328,7 @@ final class CallWindow {
         if (timers == null || timerTurnsUntilSearch > 0) {
             return;
         }
-        long nowMillis = nowMillis(workshop.stages().clock().nowMillis());
+        long nowMillis = nowMillis(timers.nowMillis());
         Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
         long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
         timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));

@@ -28,6 +28,10 @@ import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.JoinState;
+import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
@@ -64,6 +68,8 @@ public final class RangeProcessor {
     private final ChangedCells changes;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
+    private final @Nullable InputProgress progress;
+    private final @Nullable JoinInput join;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -76,7 +82,12 @@ public final class RangeProcessor {
     private long stopOffset;
     private long stopWatermark;
 
-    RangeProcessor(TaskContext workshop, Checkpoint start, InputQueue input, RangeState state) {
+    RangeProcessor(
+            TaskContext workshop,
+            Checkpoint start,
+            InputQueue input,
+            RangeState state,
+            @Nullable InputProgress progress) {
         this.workshop = workshop;
         this.sealed = start;
         this.loop = workshop.facilities().ports().loop();
@@ -90,8 +101,10 @@ public final class RangeProcessor {
         this.state = state;
         this.cache = state.cache();
         this.changes = new ChangedCells(cache, workshop.draft());
-        this.timers = layout.hasTimers(partition)
-                ? new RangeTimers(workshop, start.range().slice(), cache, changes)
+        this.progress = progress;
+        this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
+        this.timers = layout.hasTimers(partition) || join != null
+                ? new RangeTimers(workshop, start.range().slice(), cache, changes, join)
                 : null;
         this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
@@ -110,6 +123,11 @@ public final class RangeProcessor {
         return undeclared;
     }
 
+    /** Null unless its stage has a join or leads to one. */
+    public @Nullable InputProgress progress() {
+        return progress;
+    }
+
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
         if (input.isBlocked() || awaitsTables()) {
@@ -120,6 +138,9 @@ public final class RangeProcessor {
             long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
             workshop.pulse().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
             workshop.pulse().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
+        }
+        if (progress != null) {
+            workshop.stages().joins().beginTurn(progress);
         }
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
@@ -149,6 +170,9 @@ public final class RangeProcessor {
     void tick() {
         state.tick();
         load.tick(loop.nanos());
+        if (join != null && !stopped && join.tick(Objects.requireNonNull(timers).peek(), loop.nanos())) {
+            workshop.stages().joins().wantProgress();
+        }
         if (!input.isEmpty() && !blockage.isBlocked()) {
             workshop.facilities()
                     .pacer()
@@ -251,11 +275,19 @@ public final class RangeProcessor {
                 load.rates(),
                 state.lineage().bytes(),
                 state.bytesLeft(),
-                blockage.problem().or(input::problem).or(state::problem).or(() -> looping.map(LoopingCall::problem)),
+                blockage.problem()
+                        .or(input::problem)
+                        .or(state::problem)
+                        .or(() -> looping.map(LoopingCall::problem))
+                        .or(this::joinProblem),
                 blockage.site().or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
                 input.reading());
+    }
+
+    private Optional<String> joinProblem() {
+        return join == null ? Optional.empty() : join.problem(workshop.stages().layout(), loop.nanos());
     }
 
     private Optional<Wait> waitsFor() {
@@ -267,6 +299,9 @@ public final class RangeProcessor {
         }
         if (window.awaited() != null) {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
+        }
+        if (join != null && (input.isEmpty() ? join.holdsEvents() : headAwaitsTable())) {
+            return Optional.of(Wait.TABLE);
         }
         if (!input.isEmpty()) {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
@@ -285,7 +320,11 @@ public final class RangeProcessor {
     }
 
     private long nowMillis() {
-        return workshop.stages().clock().nowMillis();
+        return timers == null ? 0 : timers.nowMillis();
+    }
+
+    private boolean headAwaitsTable() {
+        return join != null && join.keepsHeadWaiting(loop.nanos(), workshop.inputs());
     }
 
     private long position() {
@@ -302,11 +341,11 @@ public final class RangeProcessor {
         if (blockage.isResting()) {
             return false;
         }
-        long wallMillis = timers == null ? 0 : nowMillis();
+        long wallMillis = nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
-            long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
+            long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
             boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);
-            if (!timersFirst && input.isEmpty()) {
+            if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
                 break;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.
@@ -420,13 +459,18 @@ public final class RangeProcessor {
                 return false;
             }
             case Outcome.Rejected(String reason) -> {
-                if (!rejects.add(due.get(), input.position(), reason)) {
+                Optional<JoinState.HeldEvent> held = window.headCall().releasedEvent();
+                boolean isSetAside = held.isPresent()
+                        ? rejects.add(key.bytes(), held.get(), reason)
+                        : rejects.add(due.get(), input.position(), reason);
+                if (!isSetAside) {
                     return block(
                             siteOf(due.get()),
                             timer + " failed (" + reason + ") and no dead-letter topic can take it",
                             null);
                 }
                 own.onFired(key, due.get());
+                held.ifPresent(_ -> accept(key));
             }
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
@@ -443,7 +487,8 @@ public final class RangeProcessor {
         if (skip.isEmpty()) {
             return blockOnHang(site);
         }
-        if (skip.get().deadLetter() && !rejects.add(due, input.position(), Skips.REASON)) {
+        Optional<JoinTimer> ofJoin = JoinTimer.of(due.timer());
+        if (skip.get().deadLetter() && ofJoin.isEmpty() && !rejects.add(due, input.position(), Skips.REASON)) {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         window.skip(due);
@@ -452,6 +497,7 @@ public final class RangeProcessor {
         Optional.ofNullable(
                         workshop.stages().of(sealed.range().partition()).stage().onTimer())
                 .flatMap(function -> function.successorOf(due.timer()))
+                .or(() -> ofJoin.map(timer -> timer.afterSkip(skip.get().deadLetter())))
                 .ifPresent(next -> own.write(key, next, true, Optional.empty()));
         skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
         return true;

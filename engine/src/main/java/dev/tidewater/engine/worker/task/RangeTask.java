@@ -14,11 +14,13 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.RecentFences;
 import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.List;
 import java.util.Map;
@@ -294,12 +296,17 @@ public final class RangeTask implements Participant {
         if (!start.leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
+        InputProgress progress = workshop.stages()
+                .joins()
+                .newProgress(input, workshop.facilities().ports().witness());
+        Frontier.Reader reader = progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY;
         input.start(
                 start,
                 workshop.stages()
-                        .newWatermarkRule(start.range().partition(), workshop.committer()::counted, this::watched));
+                        .newWatermarkRule(
+                                start.range().partition(), workshop.committer()::counted, this::watched, reader));
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
-        processor = new RangeProcessor(workshop, start, input, state);
+        processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.

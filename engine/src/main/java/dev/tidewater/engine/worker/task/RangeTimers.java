@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Slice;
@@ -15,6 +14,7 @@ import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.commit.ChangedCells;
 import dev.tidewater.engine.worker.commit.CommitDraft;
+import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.timers.TimerQueue;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -34,14 +34,17 @@ final class RangeTimers {
     private final CommitDraft draft;
     private final TimerQueue eventTime;
     private final TimerQueue processingTime;
-    private final TimeOfDay clock; private final @Nullable JoinInput join; private final WriteSet writes = new WriteSet();
+    private final TimeOfDay clock;
+    private final @Nullable JoinInput join;
+    private final WriteSet writes = new WriteSet();
 
     /** The last of a row of timers of one grain and domain that have fired, and whose cells are yet to be deleted. */
     private @Nullable KeyedTimer lastFired;
 
     private int lastFiredGrain;
 
-    RangeTimers(TaskContext workshop, Slice slice, RangeCache cache, ChangedCells changes, @Nullable JoinInput join) { this.join = join;
+    RangeTimers(TaskContext workshop, Slice slice, RangeCache cache, ChangedCells changes, @Nullable JoinInput join) {
+        this.join = join;
         this.cache = cache;
         this.changes = changes;
         this.draft = workshop.draft();
@@ -85,7 +88,9 @@ final class RangeTimers {
             // Nothing else would load them.
             var _ = eventTime.firstDue(watermark);
         }
-        return eventTime.earliestMillis() <= watermark ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1 : watermark;
+        return eventTime.earliestMillis() <= watermark
+                ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1
+                : watermark;
     }
 
     /** Whether one of a key's timers may fire before an event that has this watermark and time. */

@@ -4,6 +4,7 @@ import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.commit.Committer;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  */
 public final class Skips {
     /** The reason on a dead letter. */
-    static final String REASON = "an operator skipped it";
+    static final String REASON = Outcome.Rejected.SKIPPED;
 
     private List<AppliedRemedy> standing = List.of();
     private List<HungCall> hungCalls = List.of();

@@ -22,7 +22,7 @@ class RestorationTest {
 
     @Test
     void aPartitionThatGainsTimersIsJoinedIfItCutsAGrainAndEachKeyKeepsItsOffset() {
-        List<Checkpoint> starts = Restoration.cutBetweenGrains(PARTS, layout(true));
+        List<Checkpoint> starts = Restoration.cutBetweenGrains(PARTS, layout(true)::hasTimers);
 
         assertThat(starts.getFirst().range()).isEqualTo(Range.whole(0));
         assertThat(starts.getFirst().offsetOf(ODD - 1)).isEqualTo(70);
@@ -32,7 +32,8 @@ class RestorationTest {
 
     @Test
     void withoutTimersTheCutsStay() {
-        assertThat(Restoration.cutBetweenGrains(PARTS, layout(false))).isEqualTo(PARTS);
+        assertThat(Restoration.cutBetweenGrains(PARTS, layout(false)::hasTimers))
+                .isEqualTo(PARTS);
     }
 
     private static JobTopology layout(boolean timers) {

@@ -12,12 +12,14 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -43,6 +45,7 @@ final class OneCommit {
                 job.stages().getFirst(),
                 layout,
                 () -> 0,
+                new Joins(job, layout, new ProgressClock(0, () -> 0)),
                 output -> Math.min(topicLimit, draft.maxRecordBytes(output)),
                 new StateAccess.Shared(),
                 Coroutine::plain);
