@@ -83,7 +83,8 @@ final class Leader implements RpcEndpoint.Handler {
     private final StatusBuilder overview;
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
-    private final Remedies remedies; private final ProgressRelay progressRelay;
+    private final Remedies remedies;
+    private final ProgressRelay progressRelay;
     private final Parts parts = new Parts();
 
     private Leader(LeaderContext unguarded, JobId id, Scaling scaling, Site site, long generation) {
@@ -123,7 +124,8 @@ final class Leader implements RpcEndpoint.Handler {
                 lostTails,
                 repeats,
                 journalReplacer);
-        TableWaits tableWaits = new TableWaits(context, roster); this.progressRelay = new ProgressRelay(context);
+        TableWaits tableWaits = new TableWaits(context, roster);
+        this.progressRelay = new ProgressRelay(context);
         this.overview = new StatusBuilder(context, roster, admissions, closingTerms, stuck, planning, parts::problems);
         this.replies = new DurableReplies(context, overview);
 
@@ -197,7 +199,8 @@ final class Leader implements RpcEndpoint.Handler {
             case Message.Stuck report -> stuck.onReport(report);
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
             case Message.Died report -> hungCalls.onDied(report);
-            case Message.TimedOut report -> onTimedOut(report); case Message.ProgressWanted wish -> progressRelay.onWanted(wish);
+            case Message.TimedOut report -> onTimedOut(report);
+            case Message.ProgressWanted wish -> progressRelay.onWanted(wish);
             case Message.Assignment _,
                     Message.Unchanged _,
                     Message.Evicted _,

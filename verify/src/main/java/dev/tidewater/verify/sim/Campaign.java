@@ -19,10 +19,15 @@ import java.util.stream.Stream;
 
 /** Many seeds, run side by side, and what they add up to. */
 final class Campaign {
+    /** Only a job with a join reaches these. */
+    static final List<CoverageMark> JOIN_MARKS =
+            List.of(CoverageMark.JOIN_HELD_AN_EVENT, CoverageMark.JOIN_USED_AN_EARLIER_ROW);
+
     /** Every mark that a few thousand seeds of the ledger should reach. */
     static final List<Enum<?>> MARKS = Stream.<Enum<?>[]>of(
                     CoverageMark.values(), Situation.values(), Fault.values(), Weather.Mishap.values(), Order.values())
             .flatMap(Arrays::stream)
+            .filter(mark -> !JOIN_MARKS.contains(mark))
             .toList();
 
     private final Coverage coverage = new Coverage();

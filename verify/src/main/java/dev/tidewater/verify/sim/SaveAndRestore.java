@@ -112,7 +112,13 @@ final class SaveAndRestore {
     }
 
     void firstStorm() {
+        firstStorm(() -> {});
+    }
+
+    /** @param prelude runs once the nodes have started, before any fault */
+    void firstStorm(Runnable prelude) {
         cluster.start();
+        prelude.run();
         saver.start();
         life.storm();
         saver.stop();

@@ -29,6 +29,10 @@ enum SimulatedJob {
     STOPPED_LEDGER(seed -> new SavedLedgerSimulation(seed, true)),
     /** The same for {@link #SAVED_ALARMS}. */
     STOPPED_ALARMS(seed -> new SavedAlarmsSimulation(seed, true)),
+    /** Events are joined with two tables, whose rows keep changing. */
+    JOINS(seed -> new JoinSimulation(seed, false)),
+    /** The same job is stopped at a savepoint, and its heir finds a backlog. */
+    STOPPED_JOINS(seed -> new JoinSimulation(seed, true)),
     /** A counting job whose input expires, loses its tail, is created again or gains partitions. */
     INPUTS(InputSimulation::new);
 

@@ -55,6 +55,18 @@ class SimulationTest {
     }
 
     @Test
+    void eachEventOfAJoinSeesTheRowsOfItsTime() {
+        for (SimulatedJob job : List.of(SimulatedJob.JOINS, SimulatedJob.STOPPED_JOINS)) {
+            Campaign campaign = Campaign.run(job, 1, job == SimulatedJob.JOINS ? 100 : 25, CORES, _ -> {});
+
+            assertThat(campaign.failures())
+                    .extracting(failed -> job + " seed " + failed.seed() + ": " + failed.failure())
+                    .isEmpty();
+            assertThat(Campaign.JOIN_MARKS).allMatch(mark -> campaign.coverage().count(mark) > 0);
+        }
+    }
+
+    @Test
     void requestsAreMadeOnceAndOnlyByAKeysOwner() {
         Campaign campaign = Campaign.run(SimulatedJob.REQUESTS, 1, 200, CORES, _ -> {});
 

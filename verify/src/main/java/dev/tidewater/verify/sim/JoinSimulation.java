@@ -1,0 +1,114 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.JoinChecker;
+import dev.tidewater.verify.sim.check.OwnershipChecker;
+import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.check.SaveObserver;
+import dev.tidewater.verify.sim.clients.BillingSenders;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Fault;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.faults.Nemesis;
+import dev.tidewater.verify.sim.jobs.Billing;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed's run of the {@link Billing} job. It loads its tables, and then goes through a storm. A job that is stopped at a savepoint
+ * has an heir, which finds a backlog of both sides and goes through a storm of its own.
+ */
+final class JoinSimulation extends Simulation implements SaveObserver {
+    private static final Logger LOG = LoggerFactory.getLogger(JoinSimulation.class);
+
+    private final boolean stops;
+    private final Billing.Shape shape;
+    private final Cluster cluster;
+    private final JoinChecker checker = new JoinChecker();
+    private final BillingSenders senders;
+    private final Patience patience;
+
+    JoinSimulation(long seed, boolean stops) {
+        super(seed);
+        this.stops = stops;
+        Dice dice = world.dice();
+        shape = new Billing.Shape(dice.pick(List.of(Billing.PlanRoute.values())), dice.chance(0.4), dice.chance(0.4));
+        cluster = new Cluster(world, scenario, _ -> Billing.job(shape, scenario.partitioner()));
+        senders = new BillingSenders(world, scenario, shape, cluster.kafka(), checker);
+        patience = new Patience(world, cluster, 60 * Timeline.SECONDS, 250 * Timeline.MILLIS);
+    }
+
+    @Override
+    public void onBegun(SavepointId id) {}
+
+    @Override
+    public void onCut(SavepointId id) {}
+
+    @Override
+    void play() {
+        LOG.info("seed {}: {} {}", seed, shape, scenario);
+        cluster.kafka().observe(checker);
+        senders.backfill();
+        if (stops) {
+            stopAndRestore();
+        } else {
+            storm();
+        }
+        senders.stop();
+        patience.await("every bill", checker::missing);
+        // Anything that comes twice has time to show.
+        timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
+    }
+
+    private void storm() {
+        Nemesis nemesis = new Nemesis(world, scenario, cluster);
+        Operator operator = new Operator(world, scenario, cluster, nemesis::lastMove);
+        cluster.kafka()
+                .observe(new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove)));
+        cluster.start();
+        loadTables(operator);
+        operator.start();
+        nemesis.start();
+        // A table then seems to be at its end, and is not.
+        timeline().after(world.dice().uniform(0, scenario.stormNanos()), () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
+        timeline().runFor(scenario.stormNanos());
+        LOG.info("the faults stop");
+        operator.stop();
+        nemesis.stop();
+        cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+        if (world.dice().chance(0.5)) {
+            blackOut();
+        }
+    }
+
+    private void blackOut() {
+        cluster.machines().forEach(Machine::losePower);
+        timeline().runFor(world.dice().uniform(0, 5 * Timeline.SECONDS));
+        for (Machine machine : cluster.machines()) {
+            machine.disk().wipe();
+            cluster.boot(machine);
+        }
+    }
+
+    private void stopAndRestore() {
+        SaveAndRestore jobs = new SaveAndRestore(world, scenario, cluster, this, true);
+        jobs.firstStorm(() -> loadTables(jobs.operator()));
+        jobs.secondStorm(jobs.destroyAllButOneOf(jobs.savepoints()), cluster.job());
+    }
+
+    /** A row that changes during the load is seen by every use, so the senders begin only after it. */
+    private void loadTables(Operator operator) {
+        patience.await("the backfill's bills", () -> {
+            operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+            timeline().runFor(Timeline.SECONDS);
+            return checker.missing();
+        });
+        senders.start();
+    }
+}
