@@ -8,8 +8,6 @@ import java.time.Duration;
 
 /** Passes a worker's wish for marks of progress on to the others, whose addresses it does not know. That also keeps their clocks together. */
 final class ProgressRelay {
-    /** A clock that is further ahead is news for every worker. */
-    private static final long MAX_LEAD_MILLIS = 5;
 
     private final LeaderContext context;
     private final ProgressClock clock;
@@ -17,7 +15,7 @@ final class ProgressRelay {
 
     ProgressRelay(LeaderContext context) {
         this.context = context;
-        this.clock = new ProgressClock(context.ports().loop().wallMillis(), context::nanos);
+        this.clock = new ProgressClock(context.ports().loop()::wallMillis, context::nanos);
         this.wantedUntilNanos = context.nanos();
     }
 
@@ -25,7 +23,7 @@ final class ProgressRelay {
         if (!wish.instance().equals(context.state().layout().instance())) {
             return;
         }
-        boolean isAhead = wish.clockMillis() > clock.nowMillis() + MAX_LEAD_MILLIS;
+        boolean isAhead = wish.clockMillis() > clock.earliestMillis() + ProgressClock.TOLERANCE_MILLIS;
         clock.observe(wish.clockMillis());
         long forNanos = Duration.ofMillis(wish.forMillis()).toNanos();
         // Many workers renew a wish at about the same time.
@@ -44,7 +42,7 @@ final class ProgressRelay {
                         new Message.ProgressWanted(
                                 context.state().layout().instance(),
                                 context.exchange().address(),
-                                clock.nowMillis(),
+                                clock.earliestMillis(),
                                 forMillis));
     }
 }

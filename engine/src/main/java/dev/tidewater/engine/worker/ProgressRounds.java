@@ -32,6 +32,7 @@ final class ProgressRounds {
     private final Collection<RangeTask> ranges;
     private final ControllerLink link;
     private long wishNanos;
+    private long announcedNanos;
     private long wantedUntilNanos;
     private boolean isRoundOwed;
     private long lastRoundNanos;
@@ -78,9 +79,11 @@ final class ProgressRounds {
 
     private void announce(long now, long roundNanos) {
         long shortestNanos = MIN_ROUNDS_PER_WISH * roundNanos;
-        if (wishNanos > 0 && wantedUntilNanos - now > wishNanos / 2) {
+        boolean isCovered = wishNanos > 0 && wantedUntilNanos - now > wishNanos / 2;
+        if (isCovered && (now - announcedNanos < roundNanos || !joins.clock().hasLeapt())) {
             return;
         }
+        announcedNanos = now;
         boolean isRenewal = now - wantedUntilNanos < shortestNanos;
         wishNanos = Math.max(shortestNanos, isRenewal ? Math.min(2 * wishNanos, MAX_WISH_NANOS) : 0);
         wantedUntilNanos = Math.max(wantedUntilNanos, now + wishNanos);

@@ -15,8 +15,11 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.jobs.Billing;
 import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.World;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +57,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     void play() {
         LOG.info("seed {}: {} {}", seed, shape, scenario);
         cluster.kafka().observe(checker);
-        senders.backfill();
+
         if (stops) {
             stopAndRestore();
         } else {
@@ -82,9 +85,23 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         operator.stop();
         nemesis.stop();
         cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
-        if (world.dice().chance(0.5)) {
+        if (!cluster.startedAtLatestLevel()) {
+            awaitAlignment();
+        }
+        if (!cluster.startedAtLatestLevel() || world.dice().chance(0.5)) {
             blackOut();
         }
+    }
+
+    /** A job whose level has been raised must get right all that is sent once it has caught up. */
+    private void awaitAlignment() {
+        patience.await(
+                "the feature level to rise",
+                () -> world.coverage().count(Situation.FEATURE_LEVEL_RAISED_MIDWAY) > 0
+                        ? Optional.empty()
+                        : Optional.of("it has not"));
+        timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
+        checker.promiseRows(true);
     }
 
     private void blackOut() {
@@ -104,6 +121,8 @@ final class JoinSimulation extends Simulation implements SaveObserver {
 
     /** A row that changes during the load is seen by every use, so the senders begin only after it. */
     private void loadTables(Operator operator) {
+        checker.promiseRows(cluster.startedAtLatestLevel());
+        senders.backfill();
         patience.await("the backfill's bills", () -> {
             operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
             timeline().runFor(Timeline.SECONDS);

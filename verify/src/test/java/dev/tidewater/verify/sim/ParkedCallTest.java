@@ -173,7 +173,7 @@ class ParkedCallTest {
                 job.stages().getFirst(),
                 layout,
                 () -> 0,
-                new Joins(job, layout, new ProgressClock(0, () -> 0)),
+                new Joins(job, layout, new ProgressClock(() -> 0, () -> 0)),
                 _ -> 1 << 20,
                 new StateAccess.Shared(),
                 coroutines);

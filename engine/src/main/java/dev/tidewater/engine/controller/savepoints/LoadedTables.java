@@ -47,7 +47,7 @@ final class LoadedTables {
                 topology.inputs().get(stage).partitions());
         return IntStream.range(0, partitions).anyMatch(partition -> {
             long start =
-                    extents.get(topology.firstPartitionOf(stage) + partition).start();
+                    extents.get(topology.ids().idOf(stage, partition)).start();
             return savepoint.partsOf(stage, partition).stream().anyMatch(part -> part.offset() > start);
         });
     }

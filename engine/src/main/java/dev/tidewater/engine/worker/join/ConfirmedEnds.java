@@ -28,7 +28,7 @@ public final class ConfirmedEnds implements InputProgress {
             return;
         }
         asking = true;
-        long askedMillis = clock.nowMillis();
+        long askedMillis = clock.earliestMillis();
         ports.log().extent(source, answer -> {
             asking = false;
             if (answer instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {

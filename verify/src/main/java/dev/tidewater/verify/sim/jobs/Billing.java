@@ -19,7 +19,7 @@ import java.util.function.Function;
  */
 public final class Billing {
     public static final String USES = "uses";
-    public static final String PLANS = "plans";
+    public static final String PLANS = Ledger.INPUT;
     public static final String RATES = "rates";
     public static final String NO_ROW = "none";
     public static final String LATE = "late";
