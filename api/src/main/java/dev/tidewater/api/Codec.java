@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.RecordFormat;
 import java.util.List;
 import java.util.Set;
 
@@ -25,6 +26,14 @@ public interface Codec<T> {
     /** As {@link #decode}, for a record of a topic that others write. It may refuse what only a job's own state has reason to hold. */
     default T decodeInput(byte[] bytes, int offset, int length) {
         return decode(bytes, offset, length);
+    }
+
+    /**
+     * The codec that is used where this one is given for keys, or for a map's keys. A key is found by its bytes, so it must leave out
+     * what equal keys may differ in, such as the order of a map. Each call must return an equal codec.
+     */
+    default Codec<T> forKeys() {
+        return this;
     }
 
     /**
@@ -54,6 +63,14 @@ public interface Codec<T> {
      * leaves that to them. It may say here what each part stands for, which then cannot change in the records between stages.
      */
     default String describeFields() {
+        return "";
+    }
+
+    /**
+     * As {@link #describeFields}, with more detail, such as {@link RecordFormat#NEVER_NULL} before the type of a field that cannot be
+     * null. It is no part of a key's identity, and an upgrade compares it only if both versions have it.
+     */
+    default String describeValues() {
         return "";
     }
 

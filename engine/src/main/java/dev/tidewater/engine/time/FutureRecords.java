@@ -1,6 +1,8 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.time.Instant;
 import java.util.List;
@@ -63,18 +65,21 @@ public final class FutureRecords {
 
     /** @param millis the record's time, which is {@link WatermarkRule#NONE} once an operator has skipped it */
     boolean holds(long offset, long millis) {
-        boolean staysHeld = (certain && offset == heldOffset && millis == heldMillis)
-                || isInherited(offset, millis)
-                || (!allowed && neighbours.haveHeld(offset, millis));
-        if (!staysHeld && (allowed || !isAhead(millis))) {
+        if (!wouldHold(offset, millis)) {
             heldOffset = NO_OFFSET;
             return false;
         }
+        boolean staysHeld = staysHeld(offset, millis);
         heldAtCommit = offset == heldOffset ? heldAtCommit : commits.getAsLong();
         heldOffset = offset;
         heldMillis = millis;
         certain = staysHeld || commits.getAsLong() - heldAtCommit >= COMMITS_UNTIL_CERTAIN;
         return true;
+    }
+
+    /** As {@link #holds}, but the range does not stop. */
+    boolean wouldHold(long offset, long millis) {
+        return staysHeld(offset, millis) || (!allowed && isAhead(millis));
     }
 
     boolean awaitsCommit() {
@@ -87,15 +92,21 @@ public final class FutureRecords {
                 : Optional.empty();
     }
 
-    Optional<String> problem() {
+    Optional<Problem> problem(String topic) {
         if (heldOffset == NO_OFFSET) {
             return Optional.empty();
         }
-        return Optional.of(
-                ("the record at offset %d came from the future (%s), and would make the events behind it late."
-                                + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
-                                + " allowingFutureTimes()")
-                        .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset));
+        String text = ("the record at offset %d came from the future (%s), and would make the events behind it late."
+                        + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
+                        + " allowingFutureTimes()")
+                .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset);
+        return Optional.of(TimeProblem.FUTURE_RECORD.of(topic, text).withRemedy(remedy + " " + heldOffset));
+    }
+
+    private boolean staysHeld(long offset, long millis) {
+        return (certain && offset == heldOffset && millis == heldMillis)
+                || isInherited(offset, millis)
+                || (!allowed && neighbours.haveHeld(offset, millis));
     }
 
     private boolean isInherited(long offset, long millis) {

@@ -4,15 +4,15 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
-import dev.tidewater.engine.storage.checkpoint.SourcePosition;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputQueue {
     /** Is shown a record that is not yet at the head. Returns whether to go on. */
     public interface Lookout {
-        boolean see(InputBatch batch, int index, long watermark);
+        boolean see(InputBatch batch, int index, Watermark before, boolean awaitsJudgement);
     }
 
     /** A watermark that holds if the partition has no record at this offset. */
@@ -34,11 +34,10 @@ public final class InputQueue {
         final InputBatch batch;
         final int[] indices;
 
-        /** The watermark before each, or null if the range has none. */
-        final long @Nullable [] watermarks;
+        /** The watermarks before and after each, or null if the range has none. */
+        final Watermark @Nullable [] before;
 
-        /** Which of them raise the watermark. */
-        final BitSet raising = new BitSet(0);
+        final Watermark @Nullable [] after;
 
         final int count;
 
@@ -48,12 +47,30 @@ public final class InputQueue {
         int taken;
         int seen;
 
-        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count, long untilOffset) {
+        Share(
+                InputBatch batch,
+                int[] indices,
+                Watermark @Nullable [] before,
+                Watermark @Nullable [] after,
+                int count,
+                long untilOffset) {
             this.batch = batch;
             this.indices = indices;
-            this.watermarks = watermarks;
+            this.before = before;
+            this.after = after;
             this.count = count;
             this.untilOffset = untilOffset;
+        }
+
+        /** The watermark after one of them, unless it is known not to raise that. */
+        @Nullable
+        Watermark raisedBy(int record) {
+            return before == null || after == null || before[record].equals(after[record]) ? null : after[record];
+        }
+
+        boolean awaitsJudgement(int record) {
+            Watermark raised = raisedBy(record);
+            return raised != null && raised.awaitsJudgement();
         }
     }
 
@@ -81,7 +98,7 @@ public final class InputQueue {
     /** The {@linkplain Records.Seal#visit visit} in which the log was last seen to have the batches of its read ends. */
     private long checkedVisit;
 
-    private long readWatermark = WatermarkRule.NONE;
+    private Watermark readWatermark = Watermark.NONE;
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
     private long queuedBytes;
@@ -90,10 +107,10 @@ public final class InputQueue {
     /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
     private boolean heldBack;
 
-    String problem = "";
+    Optional<Problem> problem = Optional.empty();
 
     /** Why the watermark stands still although the partition seems idle. */
-    String idleProblem = "";
+    Optional<Problem> idleProblem = Optional.empty();
 
     /** How many of its topic's {@link FollowerWatch#stalls} it has been told of. */
     long stallsHeeded;
@@ -135,9 +152,9 @@ public final class InputQueue {
         readEnds = new ReadEnds(checkpoint.source().readEnds());
         appendTimes = new AppendTimes(checkpoint);
         checkedVisit = 0;
-        readWatermark = checkpoint.watermark();
+        readWatermark = Watermark.of(checkpoint.watermark());
         nextRecordBytes = 0;
-        problem = "";
+        problem = Optional.empty();
         retryAtNanos = Long.MIN_VALUE;
         reading = RangeStatus.Reading.UNKNOWN;
         readEarly.forEach(this::offer);
@@ -174,6 +191,8 @@ public final class InputQueue {
         Share head = shares.getFirst();
         if (++head.taken == head.count) {
             queuedBytes -= shares.removeFirst().batch.bytes();
+            // Until it is settled it may keep the batch, which no budget counts any more.
+            var _ = watermark();
         }
     }
 
@@ -213,26 +232,52 @@ public final class InputQueue {
                 || (start != null && start.source().leads().stream().anyMatch(lead -> lead.offset() > offset));
     }
 
+    /** Whether it has read the record at this offset, and its position has yet to pass that. */
+    public boolean hasQueued(long offset) {
+        return position() <= offset && offset < readOffset;
+    }
+
     /** See {@link WatermarkRule#awaitsCommit}. */
     public boolean awaitsCommit() {
         return rule != null && rule.awaitsCommit();
     }
 
-    /** The watermark at that position. */
+    /** The watermark at that position. It may cost a call of the job's function. */
     public long watermark() {
+        return lazyWatermark().millis();
+    }
+
+    /** The same, for those who may not need to know it exactly. */
+    public Watermark lazyWatermark() {
         Share head = shares.peekFirst();
-        return head == null || head.watermarks == null ? readWatermark : head.watermarks[head.taken];
+        return head == null || head.before == null ? readWatermark : head.before[head.taken];
     }
 
     /** Whether the record at the head raises the watermark, whatever becomes of it. */
     public boolean headRaisesWatermark() {
         Share head = shares.getFirst();
-        return head.raising.get(head.taken);
+        Watermark raised = head.raisedBy(head.taken);
+        return raised != null && raised.hasReached(watermark() + 1);
+    }
+
+    /** Whether the record at the head may raise the watermark, and the function has yet to be run on it. */
+    public boolean headAwaitsJudgement() {
+        Share head = shares.getFirst();
+        return head.awaitsJudgement(head.taken);
+    }
+
+    /** See {@link Watermark#onAccepted}. */
+    public void onHeadAccepted() {
+        Share head = shares.getFirst();
+        Watermark raised = head.raisedBy(head.taken);
+        if (raised != null) {
+            raised.onAccepted();
+        }
     }
 
     /** The watermark once all that is queued has been processed. */
     public long readWatermark() {
-        return readWatermark;
+        return readWatermark.millis();
     }
 
     public long lag() {
@@ -250,7 +295,7 @@ public final class InputQueue {
 
     /** What it waits for once it has been emptied, unless it is at the end of its partition. */
     public Optional<Wait> waitsFor() {
-        if (!problem.isEmpty() || isBlocked() || endOffset == UNSEEN) {
+        if (problem.isPresent() || isBlocked() || endOffset == UNSEEN) {
             return Optional.of(Wait.INPUT);
         }
         return reportedLag(position()) == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
@@ -269,14 +314,16 @@ public final class InputQueue {
         return reading;
     }
 
-    public Optional<String> problem() {
+    String topic() {
+        return partitionCheck.topic();
+    }
+
+    public Optional<Problem> problem() {
         return isBlocked() ? partitionCheck.problem() : readProblem().or(partitionCheck::problem);
     }
 
-    private Optional<String> readProblem() {
-        return Optional.of(problem.isEmpty() ? idleProblem : problem)
-                .filter(text -> !text.isEmpty())
-                .or(() -> rule == null ? Optional.empty() : rule.problem());
+    private Optional<Problem> readProblem() {
+        return problem.or(() -> idleProblem).or(() -> rule == null ? Optional.empty() : rule.problem(topic()));
     }
 
     /** Shows each record once, in order, with the watermark that it will have at the head. */
@@ -284,8 +331,9 @@ public final class InputQueue {
         for (Share share : shares) {
             share.seen = Math.max(share.seen, share.taken);
             while (share.seen < share.count) {
-                long watermark = share.watermarks == null ? readWatermark : share.watermarks[share.seen];
-                if (!lookout.see(share.batch, share.indices[share.seen++], watermark)) {
+                int next = share.seen++;
+                Watermark watermark = share.before == null ? readWatermark : share.before[next];
+                if (!lookout.see(share.batch, share.indices[next], watermark, share.awaitsJudgement(next))) {
                     return;
                 }
             }
@@ -295,12 +343,17 @@ public final class InputQueue {
     /** The first watermark at or past a time that the head will have. The time must not be past {@link #readWatermark}. */
     public long watermarkReaching(long millis) {
         for (Share share : shares) {
-            if (share.watermarks != null && share.watermarks[share.count - 1] >= millis) {
-                int found = Arrays.binarySearch(share.watermarks, share.taken, share.count, millis);
-                return share.watermarks[found >= 0 ? found : -1 - found];
+            if (share.before != null && share.before[share.count - 1].hasReached(millis)) {
+                int notFound = Arrays.binarySearch(
+                        share.before,
+                        share.taken,
+                        share.count,
+                        Watermark.NONE,
+                        (each, _) -> each.hasReached(millis) ? 1 : -1);
+                return share.before[-1 - notFound].millis();
             }
         }
-        return readWatermark;
+        return readWatermark();
     }
 
     int partition() {
@@ -393,6 +446,7 @@ public final class InputQueue {
     void clear() {
         shares.clear();
         queuedBytes = 0;
+        readWatermark = Watermark.of(readWatermark.atLeast());
     }
 
     void offer(InputBatch batch) {
@@ -420,7 +474,7 @@ public final class InputQueue {
         }
         checkedVisit = records.seal().visit();
         reading = RangeStatus.Reading.WELL;
-        problem = "";
+        problem = Optional.empty();
         nextRecordBytes = records.nextRecordBytes();
         heldBack =
                 batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
@@ -430,7 +484,7 @@ public final class InputQueue {
             nextRecordBytes = readOffset == records.nextOffset() ? nextRecordBytes : 0;
             readEnds = readEnds.after(records);
             idleWatermark = WatermarkRule.NONE;
-            idleProblem = "";
+            idleProblem = Optional.empty();
             if (share.count > 0 || start == null) {
                 shares.add(share);
                 queuedBytes += batch.bytes();
@@ -447,7 +501,7 @@ public final class InputQueue {
     Optional<IdleClaim> takeIdleClaim() {
         long watermark = idleWatermark;
         idleWatermark = WatermarkRule.NONE;
-        return watermark > readWatermark || !idleProblem.isEmpty()
+        return !readWatermark.hasReached(watermark) || idleProblem.isPresent()
                 ? Optional.of(new IdleClaim(this, readOffset, watermark))
                 : Optional.empty();
     }
@@ -473,7 +527,7 @@ public final class InputQueue {
     }
 
     void raiseWatermark(long watermark) {
-        readWatermark = Math.max(readWatermark, watermark);
+        readWatermark = readWatermark.raisedTo(watermark);
     }
 
     private Share shareOf(InputBatch batch) {
@@ -484,15 +538,15 @@ public final class InputQueue {
                 indices[count++] = i;
             }
         }
-        return new Share(batch, indices, null, count, batch.records().nextOffset());
+        return new Share(batch, indices, null, null, count, batch.records().nextOffset());
     }
 
     private Share timedShareOf(InputBatch batch, WatermarkRule clock, Checkpoint from) {
         Records records = batch.records();
         int[] indices = new int[records.count()];
-        long[] watermarks = new long[indices.length];
+        Watermark[] beforeEach = new Watermark[indices.length];
+        Watermark[] afterEach = new Watermark[indices.length];
         int count = 0;
-        BitSet raising = new BitSet(0);
         long untilOffset = records.nextOffset();
         long deadlineNanos = nanos.getAsLong() + MOST_NANOS_PER_BATCH;
         for (int i = 0; i < indices.length; i++) {
@@ -508,22 +562,27 @@ public final class InputQueue {
                 retryAtNanos = batch.readNanos() + HELD_RETRY_NANOS;
                 break;
             }
+            Watermark before = from.source().leads().isEmpty()
+                    ? readWatermark
+                    : readWatermark.raisedTo(from.source().watermarkAt(offset));
+            readWatermark = clock.raise(before, after, records, i);
             if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
-                watermarks[count] = Math.max(readWatermark, from.source().watermarkAt(offset));
-                raising.set(count, after > watermarks[count]);
+                beforeEach[count] = before;
+                afterEach[count] = readWatermark;
                 indices[count++] = i;
             }
-            boolean readsClock = after > readWatermark || i % RECORDS_PER_CLOCK_READING == 0;
-            readWatermark = Math.max(readWatermark, after);
+            boolean readsClock = !readWatermark.equals(before) || i % RECORDS_PER_CLOCK_READING == 0;
             if (readsClock && offset >= readOffset && i + 1 < indices.length && nanos.getAsLong() > deadlineNanos) {
                 untilOffset = records.offsets()[i + 1];
                 break;
             }
         }
-        readWatermark = Math.max(readWatermark, from.source().watermarkAt(untilOffset));
-        Share share = new Share(batch, indices, watermarks, count, untilOffset);
-        share.raising.or(raising);
-        return share;
+        readWatermark = readWatermark.raisedTo(from.source().watermarkAt(untilOffset));
+        if (count == 0) {
+            // The batch is not queued, so the watermark must not keep it either.
+            var _ = readWatermark.millis();
+        }
+        return new Share(batch, indices, beforeEach, afterEach, count, untilOffset);
     }
 
     private boolean isOwn(int hash, long offset) {

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.protocol.problem.TimeProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.Keys;
@@ -155,7 +157,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     }
 
     /** Names what its events wait for, once they have done so for long. */
-    public Optional<String> problem(JobTopology topology, long nowNanos) {
+    public Optional<Problem> problem(JobTopology topology, long nowNanos) {
         if (!holdsEvents()
                 || clearNanos == Long.MIN_VALUE
                 || nowNanos - clearNanos < PATIENCE_NANOS
@@ -163,13 +165,13 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
             return Optional.empty();
         }
         int slowest = table.slowestPartition();
-        return Optional.of(
-                ("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
+        return Optional.of(TimeProblem.JOIN_WAITING.of(input.range(),
+ ("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
                                 + " (p%d). See what that partition waits for; the join then goes on by itself")
                         .formatted(
                                 topology.locate(slowest).index(),
                                 topology.inputs().get(topology.stageOf(slowest)).stage(),
-                                slowest));
+                                slowest)));
     }
 
     /** Whether the row of the event at an offset has had every change that Kafka had acknowledged when the event was read. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.port.Loop;
@@ -11,6 +12,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -135,7 +137,8 @@ public final class RangeProcessor {
         }
         if (!input.isEmpty()) {
             InputBatch batch = input.headBatch();
-            long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
+            long sentMillis = batch.records().timestamps()[input.headIndex()];
+            long ageMillis = sentMillis < 0 ? 0 : loop.wallMillis() - sentMillis;
             workshop.pulse().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
             workshop.pulse().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
         }
@@ -185,6 +188,12 @@ public final class RangeProcessor {
         stopWatermark = watermark();
         stopped = true;
         window.close();
+    }
+
+    /** Drops the calls that are under way, and has all that is queued read again. */
+    void rewind(Optional<WatermarkRule> rule) {
+        window.close();
+        input.start(sealed.advancedTo(position(), watermark()).withReadEnds(input.readEnds().stream()), rule);
     }
 
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
@@ -274,16 +283,16 @@ public final class RangeProcessor {
                 state.bytesLeft(),
                 blockage.problem()
                         .or(input::problem)
-                        .or(state::problem)
-                        .or(() -> looping.map(LoopingCall::problem))
-                        .or(this::joinProblem),
+.or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
+.or(() -> looping.map(LoopingCall::problem))
+.or(this::joinProblem),
                 blockage.site().or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
                 input.reading());
     }
 
-    private Optional<String> joinProblem() {
+    private Optional<Problem> joinProblem() {
         return join == null ? Optional.empty() : join.problem(workshop.stages().layout(), loop.nanos());
     }
 
@@ -340,9 +349,11 @@ public final class RangeProcessor {
         }
         long wallMillis = nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
-            long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
-            boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);
-            if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
+long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
+boolean timersFirst = timers != null
+&& timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
+&& timers.mayBeDue(window.watermark(), nowMillis);
+if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
                 break;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.
@@ -392,7 +403,10 @@ public final class RangeProcessor {
             return keys.hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
         }
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
-            case Outcome.Done _ -> accept(key);
+            case Outcome.Done _ -> {
+                input.onHeadAccepted();
+                yield accept(key);
+            }
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
             case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
@@ -409,11 +423,12 @@ public final class RangeProcessor {
         return done;
     }
 
-    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one. */
+    /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one if no topic takes them. */
     private boolean isLateAndGivenUp(Records records, int index) {
         JobTopology layout = workshop.inputs().layout();
         int partition = sealed.range().partition();
-        return layout.inputs()
+        return workshop.stages().of(partition).stage().deadLetterTopic() == null
+                && layout.inputs()
                         .get(layout.stageOf(partition))
                         .state()
                         .dropsLateAt(layout.locate(partition).index(), records.offsets()[index])
