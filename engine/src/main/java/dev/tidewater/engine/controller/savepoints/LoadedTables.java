@@ -46,8 +46,7 @@ final class LoadedTables {
                 savepoint.inputs().get(stage).partitions(),
                 topology.inputs().get(stage).partitions());
         return IntStream.range(0, partitions).anyMatch(partition -> {
-            long start =
-                    extents.get(topology.ids().idOf(stage, partition)).start();
+            long start = extents.get(topology.ids().idOf(stage, partition)).start();
             return savepoint.partsOf(stage, partition).stream().anyMatch(part -> part.offset() > start);
         });
     }

@@ -151,7 +151,11 @@ public final class Stages {
 
     /** Empty for a stage that reads a Kafka topic without event time. */
     public Optional<WatermarkRule> newWatermarkRule(
-int partition, LongSupplier commits, UnaryOperator<BoundedLateness.Timestamps> guard, UsedTimes used, Frontier.Reader reader) {
+            int partition,
+            LongSupplier commits,
+            UnaryOperator<BoundedLateness.Timestamps> guard,
+            UsedTimes used,
+            Frontier.Reader reader) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
             return Optional.ofNullable(stage.eventTime())

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.protocol.problem.TimeProblem;
-import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.Keys;
@@ -9,6 +7,8 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.ProgressClock;
@@ -165,8 +165,9 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
             return Optional.empty();
         }
         int slowest = table.slowestPartition();
-        return Optional.of(TimeProblem.JOIN_WAITING.of(input.range(),
- ("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
+        return Optional.of(TimeProblem.JOIN_WAITING.of(
+                input.range(),
+                ("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
                                 + " (p%d). See what that partition waits for; the join then goes on by itself")
                         .formatted(
                                 topology.locate(slowest).index(),

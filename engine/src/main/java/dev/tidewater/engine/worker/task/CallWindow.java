@@ -314,8 +314,8 @@ final class CallWindow {
     private boolean searchEvents() {
         long before = calls.lastEventOffset();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
-long wallMillis = timers == null ? 0 : timers.nowMillis();
-input.lookAhead((batch, index, watermark, awaitsJudgement) -> {
+            long wallMillis = timers == null ? 0 : timers.nowMillis();
+            input.lookAhead((batch, index, watermark, awaitsJudgement) -> {
                 CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(key, batch, index, watermark, wallMillis);

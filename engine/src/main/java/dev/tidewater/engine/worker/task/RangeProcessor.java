@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.port.Loop;
@@ -12,6 +11,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
@@ -283,9 +283,9 @@ public final class RangeProcessor {
                 state.bytesLeft(),
                 blockage.problem()
                         .or(input::problem)
-.or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
-.or(() -> looping.map(LoopingCall::problem))
-.or(this::joinProblem),
+                        .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
+                        .or(() -> looping.map(LoopingCall::problem))
+                        .or(this::joinProblem),
                 blockage.site().or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
@@ -349,11 +349,11 @@ public final class RangeProcessor {
         }
         long wallMillis = nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
-long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
-boolean timersFirst = timers != null
-&& timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
-&& timers.mayBeDue(window.watermark(), nowMillis);
-if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
+            long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
+            boolean timersFirst = timers != null
+                    && timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
+                    && timers.mayBeDue(window.watermark(), nowMillis);
+            if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
                 break;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.

@@ -291,7 +291,7 @@ public final class RangeTask implements Participant {
     }
 
     private Optional<WatermarkRule> newWatermarkRule() {
-Frontier.Reader reader = progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY;
+        Frontier.Reader reader = progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY;
         return workshop.stages()
                 .newWatermarkRule(range().partition(), workshop.committer()::counted, this::watched, usedTimes, reader);
     }
@@ -333,11 +333,16 @@ Frontier.Reader reader = progress instanceof Frontier.Reader ofMarks ? ofMarks :
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
-if (!range().slice().equals(Slice.ALL)) {
-usedTimes = new UsedTimes(start.source().leads().stream().mapToLong(SlicePosition::offset).max().orElse(start.offset()));
-}
-progress = workshop.stages().joins().newProgress(input, workshop.facilities().ports().witness());
-input.start(start, newWatermarkRule());
+        if (!range().slice().equals(Slice.ALL)) {
+            usedTimes = new UsedTimes(start.source().leads().stream()
+                    .mapToLong(SlicePosition::offset)
+                    .max()
+                    .orElse(start.offset()));
+        }
+        progress = workshop.stages()
+                .joins()
+                .newProgress(input, workshop.facilities().ports().witness());
+        input.start(start, newWatermarkRule());
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
         processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
