@@ -85,11 +85,15 @@ class TableLoadTest extends StagedCounts {
         fillBothTopics();
         startOneWorker();
 
-        var _ = cluster.kafka().takeOffline(ROWS);
+        Runnable mend = cluster.kafka().takeOffline(ROWS);
         restart(cluster.machines());
         send("k0", "order");
         pass(30);
+        // The stream has been read, and it is the join that waits.
+        assertThat(problems()).anyMatch(problem -> problem.contains("its join holds events"));
 
+        mend.run();
+        pass(10);
         assertThat(counts()).hasSize(KEYS + 1);
     }
 

@@ -1,0 +1,129 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a running join waits for, and what it does not. A row is a number, and a result is the row that its event saw, or 0. */
+class JoinWaitsTest extends StagedCounts {
+    private static final String ROWS = "rows";
+
+    JoinWaitsTest() {
+        super(joining());
+    }
+
+    @BeforeEach
+    void start() {
+        startOneWorker();
+    }
+
+    @Test
+    void anEventWaitsForATableThatCannotBeReadAndTheStatusNamesIt() {
+        Runnable mend = holdAnEventBetweenTwoRows();
+        assertThat(problems()).anyMatch(problem -> problem.contains("waits for partition 0 of stage rows"));
+
+        mend.run();
+        pass(10);
+
+        assertThat(counts()).containsExactly(0L, 1L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void anEventThatASavepointHoldsSeesTheRowOfItsTime() {
+        Runnable mend = holdAnEventBetweenTwoRows();
+        operator.client().save("", _ -> {});
+        pass(20);
+        List<Result<Response.Saves>> answers = new ArrayList<>();
+        operator.client().saves(new Request.DescribeSaves(), answers::add);
+        pass(1);
+        SaveStatus saved = ((Result.Ok<Response.Saves>) answers.getFirst()).value().latest().getFirst();
+
+        cluster.machines().forEach(Machine::losePower);
+        mend.run();
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        cluster.startFrom(new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
+                .allowingRepeats());
+        cluster.machines().forEach(cluster::boot);
+        rescaleToOne();
+
+        assertThat(counts()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void resultsKeepFlowingWithNoController() {
+        cluster.ensureWorkers(3);
+        pass(5);
+        operator.client().command(new Command.Rescale(3), _ -> {});
+        pass(10);
+        cluster.controllers().forEach(Machine::losePower);
+
+        for (int row = 1; row <= 10; row++) {
+            produce(ROWS, row, 0);
+            produce(INPUT, 0, 0);
+            pass(1);
+            assertThat(counts()).isEqualTo(upTo(row));
+        }
+    }
+
+    @Test
+    void aJoinThatKeepsUpShowsARowToTheNextEventHoweverOldItsTimestamp() {
+        for (int row = 1; row <= 60; row++) {
+            world.timeline().runFor(row * row * MILLIS);
+            produce(ROWS, row, 0);
+            world.timeline().runFor(row % 3 * 10 * MILLIS);
+            produce(INPUT, 0, 1_000);
+            world.timeline().runFor(200 * MILLIS);
+        }
+        pass(1);
+
+        assertThat(counts()).isEqualTo(upTo(60));
+    }
+
+    private Runnable holdAnEventBetweenTwoRows() {
+        produce(INPUT, 0, 0);
+        pass(1);
+        Runnable mend = cluster.kafka().takeOffline(ROWS);
+        produce(ROWS, 1, 0);
+        produce(INPUT, 0, 0);
+        pass(1);
+        produce(ROWS, 2, 0);
+        pass(15);
+        assertThat(counts()).containsExactly(0L);
+        return mend;
+    }
+
+    private void produce(String topic, int value, long ageMillis) {
+        Entry record = new Entry(Codecs.STRING.encode("key"), Codecs.STRING.encode("" + value), List.of());
+        only(topic).produce(List.of(record), world.timeline().wallMillis() - ageMillis, 0);
+    }
+
+    private static Job joining() {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
+                .byKey()
+                .join("joined", pipeline.table(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)), (_, row) -> row.map(Long::parseLong).orElse(0L))
+                .to(COUNTS);
+        return pipeline.job();
+    }
+}
