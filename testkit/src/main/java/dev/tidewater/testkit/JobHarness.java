@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
@@ -79,7 +80,12 @@ public final class JobHarness {
      * many records, and counts as one event to a {@link Disruption}.
      */
     public void atOnce(Runnable sends) {
-        change(sends);
+        change(() -> {
+            sends.run();
+            if (job.stages().stream().anyMatch(stage -> stage.tableLookup() != null)) {
+                cluster.loop().standStill(SourceTime.PROMPT_MILLIS + 1);
+            }
+        });
     }
 
     /** As {@code --abandon-state} does, lets the workers that a {@link Disruption} starts from now on lack a state or a field. */

@@ -61,10 +61,15 @@ final class ManualLoop implements Loop, Tasks {
         wallMillis = millis;
     }
 
+    /** Lets the engine's clock run on while no node does anything. */
+    void standStill(long millis) {
+        nanos += millis * 1_000_000;
+    }
+
     /** There is always a next action, if only a heartbeat. */
     void step() {
         Action next = actions.remove();
-        nanos = next.dueNanos();
+        nanos = Math.max(nanos, next.dueNanos());
         next.body().run();
     }
 

@@ -17,6 +17,12 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
 
     public static final int BYTES = 3 * Long.BYTES;
 
+    /** The job was not behind if it read a record within this long of the last time at which it had not been sent. */
+    public static final long PROMPT_MILLIS = 400;
+
+    /** Of two ranges that keep up, one may read this much later than the other. */
+    private static final long READ_JITTER_MILLIS = 100;
+
     public static SourceTime readFrom(ByteBuffer in) {
         return new SourceTime(in.getLong(), in.getLong(), in.getLong());
     }
@@ -31,6 +37,19 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
 
     public SourceTime withoutStamp() {
         return new SourceTime(NO_STAMP, sentAfterMillis, readMillis);
+    }
+
+    /**
+     * Whether this record counts as sent after another that has a later timestamp. That is certain if the other had been read by then.
+     * Of two that were read promptly and at about the same time, it is assumed if their timestamps are too far apart to be true.
+     */
+    public boolean follows(long otherStampMillis, long otherReadMillis) {
+        if (otherReadMillis < sentAfterMillis) {
+            return true;
+        }
+        return readMillis <= sentAfterMillis + PROMPT_MILLIS
+                && otherReadMillis <= readMillis + READ_JITTER_MILLIS
+                && otherStampMillis - stampMillis > otherReadMillis - sentAfterMillis + ProgressClock.TOLERANCE_MILLIS;
     }
 
     /** With a later time that it is known to have been sent after. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
@@ -11,8 +12,8 @@ import java.time.Duration;
 import java.util.Collection;
 
 /**
- * Decides when a term's ranges confirm the ends of their partitions for the joins. Each round ends in marks to every partition of
- * the topics on the way, so rounds are made only while some worker wants them.
+ * Decides when a term's ranges confirm the ends of their partitions for the joins. A round ends in marks to every partition of
+ * the topics on the way. So unless some worker wants those, rounds are rare, and most of them send none.
  *
  * <p>That worker tells the leader, which tells the others. The wish lasts longer each time that it is renewed, so a lone record
  * costs two rounds, and a busy job a few messages a second. It is only a hint: a term that does not hear from a leader makes every round.
@@ -24,7 +25,10 @@ final class ProgressRounds {
     /** A round frees only the records that were read in an earlier millisecond. */
     private static final long CLOCK_STEP_NANOS = Duration.ofMillis(1).toNanos();
 
-    private static final int TIMEOUTS_PER_IDLE_ROUND = 2;
+    /** Often enough for a lone record to count as read promptly. */
+    private static final long IDLE_ROUND_NANOS = Duration.ofMillis(SourceTime.PROMPT_MILLIS * 2 / 3).toNanos();
+
+    private static final int TIMEOUTS_PER_IDLE_MARKS = 2;
 
     private final TaskContext context;
     private final Joins joins;
@@ -36,6 +40,7 @@ final class ProgressRounds {
     private long wantedUntilNanos;
     private boolean isRoundOwed;
     private long lastRoundNanos;
+    private long lastWantedNanos;
     private long nextRoundNanos = Long.MAX_VALUE;
 
     ProgressRounds(TaskContext context, Collection<RangeTask> ranges, ControllerLink link) {
@@ -45,6 +50,7 @@ final class ProgressRounds {
         this.ranges = ranges;
         this.link = link;
         this.lastRoundNanos = loop.nanos();
+        this.lastWantedNanos = lastRoundNanos;
         this.wantedUntilNanos = lastRoundNanos;
     }
 
@@ -59,10 +65,10 @@ final class ProgressRounds {
             announce(now, pauseNanos);
             // Rounds then fall into step with this term's reads.
             pauseNanos /= 2;
-        } else if (!isRoundOwed && now >= wantedUntilNanos && link.hearsLeader()) {
-            pauseNanos = TIMEOUTS_PER_IDLE_ROUND
-                    * context.facilities().settings().failureTimeout().toNanos();
+        } else if (isIdle(now)) {
+            pauseNanos = IDLE_ROUND_NANOS;
         }
+        isRoundOwed = !isIdle(now);
         scheduleRound(Math.max(now + CLOCK_STEP_NANOS, lastRoundNanos + pauseNanos), now);
     }
 
@@ -75,6 +81,10 @@ final class ProgressRounds {
             isRoundOwed = true;
             step();
         }
+    }
+
+    private boolean isIdle(long now) {
+        return !isRoundOwed && now >= wantedUntilNanos && link.hearsLeader();
     }
 
     private void announce(long now, long roundNanos) {
@@ -108,13 +118,18 @@ final class ProgressRounds {
     private void makeRound() {
         nextRoundNanos = Long.MAX_VALUE;
         lastRoundNanos = loop.nanos();
+        long idleMarksNanos = TIMEOUTS_PER_IDLE_MARKS * context.facilities().settings().failureTimeout().toNanos();
+        boolean isWanted = !isIdle(lastRoundNanos) || lastRoundNanos - lastWantedNanos >= idleMarksNanos;
+        if (isWanted) {
+            lastWantedNanos = lastRoundNanos;
+        }
         isRoundOwed = false;
         for (RangeTask range : ranges) {
             if (range.whileOpen().map(RangeProcessor::progress).orElse(null) instanceof ConfirmedEnds ends) {
                 ends.ask(
                         context.facilities().ports(),
                         context.inputs().layout().source(range.range().partition()),
-                        context.wake());
+isWanted, context.wake());
             }
         }
     }

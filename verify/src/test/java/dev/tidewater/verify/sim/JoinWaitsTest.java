@@ -30,9 +30,12 @@ class JoinWaitsTest extends StagedCounts {
         super(joining());
     }
 
+    /** A job's first event ends the load of its table. */
     @BeforeEach
     void start() {
         startOneWorker();
+        produce(INPUT, 0, 0);
+        pass(2);
     }
 
     @Test
@@ -82,7 +85,7 @@ class JoinWaitsTest extends StagedCounts {
             produce(ROWS, row, 0);
             produce(INPUT, 0, 0);
             pass(1);
-            assertThat(counts()).isEqualTo(upTo(row));
+            assertThat(laterResults()).isEqualTo(upTo(row));
         }
     }
 
@@ -97,12 +100,14 @@ class JoinWaitsTest extends StagedCounts {
         }
         pass(1);
 
-        assertThat(counts()).isEqualTo(upTo(60));
+        assertThat(laterResults()).isEqualTo(upTo(60));
+    }
+
+    private List<Long> laterResults() {
+        return counts().stream().skip(1).toList();
     }
 
     private Runnable holdAnEventBetweenTwoRows() {
-        produce(INPUT, 0, 0);
-        pass(1);
         Runnable mend = cluster.kafka().takeOffline(ROWS);
         produce(ROWS, 1, 0);
         produce(INPUT, 0, 0);

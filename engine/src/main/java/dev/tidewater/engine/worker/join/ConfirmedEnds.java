@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -16,19 +17,30 @@ public final class ConfirmedEnds implements InputProgress {
     private final ProgressClock clock;
     private final Staircase ends = new Staircase();
     private boolean asking;
+    private boolean isOwed;
+    private long wantedMillis = WatermarkRule.NONE;
 
     ConfirmedEnds(InputQueue input, ProgressClock clock) {
         this.input = input;
         this.clock = clock;
     }
 
-    /** Does nothing while the last question is open. If this one fails, the next round asks again. */
-    public void ask(Ports ports, Partition source, Runnable onAnswer) {
+    /**
+     * Does nothing while the last question is open. If this one fails, the next round asks again.
+     *
+     * @param isWanted whether a join waits for the answer. If not, it is not passed on, and so costs no commit
+     */
+    public void ask(Ports ports, Partition source, boolean isWanted, Runnable onAnswer) {
+        isOwed |= isWanted;
         if (asking || input.isBlocked()) {
             return;
         }
         asking = true;
         long askedMillis = clock.earliestMillis();
+        if (isOwed) {
+            wantedMillis = askedMillis;
+            isOwed = false;
+        }
         ports.log().extent(source, answer -> {
             asking = false;
             if (answer instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
@@ -40,6 +52,11 @@ public final class ConfirmedEnds implements InputProgress {
 
     @Override
     public long deliveredMillis() {
+        return Math.min(reachedMillis(), wantedMillis);
+    }
+
+    /** The records that it has yet to process were sent after this time. */
+    long reachedMillis() {
         return ends.advanceTo(input.position());
     }
 }

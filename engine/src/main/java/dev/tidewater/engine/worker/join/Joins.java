@@ -121,8 +121,12 @@ public final class Joins {
     /** Of a record that has just been read from one of the job's inputs, or of a timer that fires. */
     public SourceTime newSource(long stampMillis, @Nullable InputProgress range) {
         wantProgress();
-        return new SourceTime(
-                stampMillis, range == null ? WatermarkRule.NONE : range.deliveredMillis(), clock.nowMillis());
+        long sentAfterMillis = switch (range) {
+            case null -> WatermarkRule.NONE;
+            case ConfirmedEnds ends -> ends.reachedMillis();
+            case SenderProgress _, JoinInput _ -> range.deliveredMillis();
+        };
+        return new SourceTime(stampMillis, sentAfterMillis, clock.nowMillis());
     }
 
     /** The rows that a new job loads lose their stamps, so that every event sees them. */

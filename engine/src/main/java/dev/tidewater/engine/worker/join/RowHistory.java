@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * The earlier versions of one key's row, within one call. An event sees the last change, in the order of the table's topic, that is
- * stamped no later than the event or that the job had read before the event was sent.
+ * stamped no later than the event or that the event {@linkplain SourceTime#follows follows} all the same.
  */
 record RowHistory(MapState<Long, EarlierRow> rows) {
     private static final int MAX_SWEPT_BYTES = 256 << 10;
@@ -41,14 +41,14 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
 
     /** Empty if the event sees the present row. */
     Optional<byte[]> seenBy(SourceTime event, long newestStampMillis) {
-        // Those that no longer matter come first. There may be any number, so they are passed by halves.
+        // Those that it follows come first. There may be any number, so they are passed by halves.
         Optional<byte[]> seen = Optional.empty();
         long low = event.stampMillis();
         long high = newestStampMillis;
         for (long after = low; low < high; after = low + (high - low) / 2) {
             Optional<Map.Entry<Long, EarlierRow>> next =
                     rows.scan(after + 1, null).first();
-            if (next.isEmpty() || next.get().getValue().matters(event.sentAfterMillis())) {
+            if (next.isEmpty() || !event.follows(next.get().getKey(), next.get().getValue().replacedMillis())) {
                 seen = next.map(entry -> entry.getValue().value());
                 high = after;
             } else {
