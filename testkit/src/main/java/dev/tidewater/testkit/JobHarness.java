@@ -1,6 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
@@ -15,6 +14,7 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.time.SourceTime;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.AbstractMap;

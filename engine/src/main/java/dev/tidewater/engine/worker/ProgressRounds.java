@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.worker.task.RangeProcessor;
@@ -26,7 +26,8 @@ final class ProgressRounds {
     private static final long CLOCK_STEP_NANOS = Duration.ofMillis(1).toNanos();
 
     /** Often enough for a lone record to count as read promptly. */
-    private static final long IDLE_ROUND_NANOS = Duration.ofMillis(SourceTime.PROMPT_MILLIS * 2 / 3).toNanos();
+    private static final long IDLE_ROUND_NANOS =
+            Duration.ofMillis(SourceTime.PROMPT_MILLIS * 2 / 3).toNanos();
 
     private static final int TIMEOUTS_PER_IDLE_MARKS = 2;
 
@@ -118,7 +119,8 @@ final class ProgressRounds {
     private void makeRound() {
         nextRoundNanos = Long.MAX_VALUE;
         lastRoundNanos = loop.nanos();
-        long idleMarksNanos = TIMEOUTS_PER_IDLE_MARKS * context.facilities().settings().failureTimeout().toNanos();
+        long idleMarksNanos = TIMEOUTS_PER_IDLE_MARKS
+                * context.facilities().settings().failureTimeout().toNanos();
         boolean isWanted = !isIdle(lastRoundNanos) || lastRoundNanos - lastWantedNanos >= idleMarksNanos;
         if (isWanted) {
             lastWantedNanos = lastRoundNanos;
@@ -129,7 +131,8 @@ final class ProgressRounds {
                 ends.ask(
                         context.facilities().ports(),
                         context.inputs().layout().source(range.range().partition()),
-isWanted, context.wake());
+                        isWanted,
+                        context.wake());
             }
         }
     }

@@ -33,6 +33,8 @@ enum SimulatedJob {
     JOINS(seed -> new JoinSimulation(seed, false)),
     /** The same job is stopped at a savepoint, and its heir finds a backlog. */
     STOPPED_JOINS(seed -> new JoinSimulation(seed, true)),
+    /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
+    TABLES(TableSimulation::new),
     /** A counting job whose input expires, loses its tail, is created again or gains partitions. */
     INPUTS(InputSimulation::new);
 

@@ -3,13 +3,13 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
@@ -58,7 +58,10 @@ class JoinWaitsTest extends StagedCounts {
         List<Result<Response.Saves>> answers = new ArrayList<>();
         operator.client().saves(new Request.DescribeSaves(), answers::add);
         pass(1);
-        SaveStatus saved = ((Result.Ok<Response.Saves>) answers.getFirst()).value().latest().getFirst();
+        SaveStatus saved = ((Result.Ok<Response.Saves>) answers.getFirst())
+                .value()
+                .latest()
+                .getFirst();
 
         cluster.machines().forEach(Machine::losePower);
         mend.run();
@@ -127,7 +130,10 @@ class JoinWaitsTest extends StagedCounts {
         Pipeline pipeline = new Pipeline();
         pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
                 .byKey()
-                .join("joined", pipeline.table(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)), (_, row) -> row.map(Long::parseLong).orElse(0L))
+                .join(
+                        "joined",
+                        pipeline.table(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)),
+                        (_, row) -> row.map(Long::parseLong).orElse(0L))
                 .to(COUNTS);
         return pipeline.job();
     }

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 
 /**

@@ -48,7 +48,8 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         for (long after = low; low < high; after = low + (high - low) / 2) {
             Optional<Map.Entry<Long, EarlierRow>> next =
                     rows.scan(after + 1, null).first();
-            if (next.isEmpty() || !event.follows(next.get().getKey(), next.get().getValue().replacedMillis())) {
+            if (next.isEmpty()
+                    || !event.follows(next.get().getKey(), next.get().getValue().replacedMillis())) {
                 seen = next.map(entry -> entry.getValue().value());
                 high = after;
             } else {

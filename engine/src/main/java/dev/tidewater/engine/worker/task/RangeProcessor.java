@@ -110,7 +110,7 @@ public final class RangeProcessor {
                 : null;
         this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
-        this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
+        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -212,17 +212,21 @@ public final class RangeProcessor {
                 && changes.isEmpty()
                 && !firstSight
                 && future.isEmpty()) {
-            sealed = sealed.withUnreadSince(unreadSinceMillis);
+            sealed = sealed.withUnreadSince(unreadSinceMillis, input.loadEnd());
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
         skippedTimers.clear();
         Checkpoint before = sealed;
         List<StateNote> notes = undeclared.drain();
+        if (!notes.isEmpty()) {
+            // The controller learns of undeclared state from restatements, and must know of it before an upgrade.
+            workshop.committer().afterNextCommit(workshop.committer()::restateSoon);
+        }
         byte[] groups = changes.drain();
         JournalRecord.Section section =
                 new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes);
-        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis);
+        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis, input.loadEnd());
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
