@@ -16,6 +16,9 @@ public final class ProgressClock {
     /** Readings that are no further apart differ only by rounding and by the time that a message takes. */
     public static final long TOLERANCE_MILLIS = 5;
 
+    /** Sound clocks differ by less. */
+    private static final long LEAP_MILLIS = 100;
+
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** Leaves room to count on from any time that an edited export may hold. */
@@ -26,6 +29,7 @@ public final class ProgressClock {
     private long setMillis;
     private long setNanos;
     private long aheadOfWallMillis;
+    private long leapMillis = Long.MIN_VALUE;
 
     public ProgressClock(LongSupplier wallMillis, LongSupplier nanos) {
         this.wallMillis = () -> Math.min(wallMillis.getAsLong(), MAX_MILLIS / 4);
@@ -52,9 +56,15 @@ public final class ProgressClock {
         return nowMillis() > earliestMillis();
     }
 
+    /** Whether a time is from before its last long leap, and so may be the present on a node that has not followed yet. */
+    public boolean precedesLeap(long millis) {
+        return millis < leapMillis;
+    }
+
     /** Tells of a time that some node's clock has shown. */
     public void observe(long millis) {
         if (millis > earliestMillis() && millis < MAX_MILLIS) {
+            leapMillis = millis > earliestMillis() + LEAP_MILLIS ? millis : leapMillis;
             setMillis = millis;
             setNanos = nanos.getAsLong();
         }

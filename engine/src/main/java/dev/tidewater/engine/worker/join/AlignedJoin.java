@@ -37,12 +37,15 @@ public final class AlignedJoin<K, V> {
     /** @param value the record's, decoded */
     public void onRecord(JoinInput input, K key, int hash, V value, Records records, int index) throws Exception {
         TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
-        SourceTime source = lookup.sides().sharesKeyOrder() ? SourceTime.UNKNOWN : Envelope.sourceOf(records, index);
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
         long offset = records.offsets()[index];
         Summary summary = summary();
-        if (lookup.isChange(records.data(), start, end - start)) {
+        boolean isChange = lookup.isChange(records.data(), start, end - start);
+        SourceTime source = lookup.sides().sharesKeyOrder()
+                ? SourceTime.UNKNOWN
+                : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
+        if (isChange) {
             keepReplacedRow(input, lookup, source, summary);
             stage.function().process(key, value, context);
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {

@@ -175,6 +175,22 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
                                 slowest)));
     }
 
+    /**
+     * Counts a record as read just now if its reader's clock may be behind. That is so when nodes restart after the clock had leapt, and
+     * the marks from before the restart would then seem to be later than the record.
+     *
+     * @param heldUntilMillis the time that its key's held events wait for
+     */
+    SourceTime onThisClock(SourceTime source, boolean isChange, long heldUntilMillis) {
+        clock.observe(heldUntilMillis);
+        long readMillis = source.readMillis();
+        boolean mayBeBehind = clock.precedesLeap(readMillis)
+                || readMillis + ProgressClock.TOLERANCE_MILLIS < (isChange ? table : stream).deliveredMillis();
+        return mayBeBehind && readMillis != WatermarkRule.NONE
+                ? new SourceTime(source.stampMillis(), source.sentAfterMillis(), clock.nowMillis())
+                : source;
+    }
+
     /** Whether the row of the event at an offset has had every change that Kafka had acknowledged when the event was read. */
     boolean isRowComplete(int hash, long offset, SourceTime event) {
         boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset;
