@@ -8,16 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 
 /** Packs a job that is among the tests' classes as a user would. */
 final class JobJar {
     private JobJar() {}
 
-    static Path write(Path jar, Class<? extends JobProvider> job) throws IOException {
+    static Path write(Path jar, Class<? extends JobProvider> job, Class<?>... libraries) throws IOException {
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
             out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
             out.write(job.getName().getBytes(UTF_8));
-            for (Class<?> type : job.getNestMembers()) {
+            for (Class<?> type : Stream.concat(Stream.of(job.getNestMembers()), Stream.of(libraries))
+                    .toList()) {
                 String name = type.getName().replace('.', '/') + ".class";
                 out.putNextEntry(new JarEntry(name));
                 try (var in = type.getResourceAsStream("/" + name)) {

@@ -27,7 +27,7 @@ public final class NativeCompression {
 
     /**
      * Loads them through the first directory that may hold programs: the process's own, the temporary one or the current one. It must
-     * be called before anything reads Kafka. A failure is only logged, since most topics need neither library.
+     * be called before anything reads Kafka or uses Netty. A failure is only logged, since most topics need neither library.
      */
     public static void load(Optional<Path> ownDirectory) {
         Stream<Path> shared = Stream.of("java.io.tmpdir", "user.dir").map(name -> Path.of(System.getProperty(name)));
@@ -36,6 +36,9 @@ public final class NativeCompression {
                 .findFirst();
         directory.ifPresent(path ->
                 DIRECTORY_PROPERTIES.forEach(name -> System.getProperties().putIfAbsent(name, path.toString())));
+        // Netty loads its libraries for epoll and TLS later, and deletes the files by itself.
+        directory.ifPresent(path ->
+                System.getProperties().putIfAbsent("io.netty.native.workdir", String.valueOf(path.getParent())));
         problems().forEach(problem -> LOG.warn("Some records may be unreadable, since {}", problem));
         directory.ifPresent(NativeCompression::delete);
     }

@@ -2,20 +2,25 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Settings;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Runs a job's function on a record as far as it gets with the record alone, and keeps nothing that it does. Any range comes to
@@ -32,22 +37,26 @@ final class DryCall implements Context {
     }
 
     private final long timestampMillis;
+    private final Supplier<InputRecord> input;
     private long emittedBytes;
     private boolean stopped;
 
-    private DryCall(long timestampMillis) {
+    private DryCall(long timestampMillis, Supplier<InputRecord> input) {
+        this.input = input;
         this.timestampMillis = timestampMillis;
     }
 
     /** Whether the function sends the record to the dead letters before it turns to any state, timer or service. */
-    static <K, V> boolean rejects(Stage<K, V> stage, K key, V value, long timestampMillis) {
-        DryCall call = new DryCall(timestampMillis);
+    static <K, V> boolean rejects(
+            Stage<K, V> stage, K key, V value, long timestampMillis, Supplier<InputRecord> input) {
+        DryCall call = new DryCall(timestampMillis, input);
         try {
             stage.function().process(key, value, call);
             return !call.stopped && call.emittedBytes > Settings.MOST_EVENT_BYTES;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return !call.stopped
+                    && !(e instanceof UnknownSchemaException)
                     && (e instanceof BadRecordException
                             || (stage.onFailure() == OnFailure.DEAD_LETTER
                                     && !JobFailure.isNoFaultOfTheEvent(JobFailure.of(e))));
@@ -56,10 +65,28 @@ final class DryCall implements Context {
 
     @Override
     public <K, V> void emit(Output<K, V> output, K key, V value) {
+        if (output.hasEventTime()) {
+            count(WholeRecords.encode(output, key, value, timestampMillis).bytes());
+            return;
+        }
         // A codec may refuse either.
         long bytes = (long) OutputBytes.ofKey(output, key).length
                 + OutputBytes.ofValue(output, value).length
                 + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
+        count(bytes);
+    }
+
+    @Override
+    public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
+        count(WholeRecords.encode(output, record, timestampMillis).bytes());
+    }
+
+    @Override
+    public Optional<InputRecord> inputRecord() {
+        return Optional.of(input.get());
+    }
+
+    private void count(long bytes) {
         // A function may catch the refusal of one record, and go on without it.
         emittedBytes += bytes > OutputLimits.MAX_RECORD_BYTES ? 0 : bytes;
         // No topic's setting lets these pass.

@@ -10,6 +10,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.node.setup.JobChoice;
 import dev.tidewater.node.setup.LoadedJob;
 import java.nio.file.Path;
@@ -126,8 +127,8 @@ class WarmUpTest {
     }
 
     private static InputSample sampleOf(String... pages) {
-        List<InputSample.Entry> entries = Stream.of(pages)
-                .map(page -> new InputSample.Entry(Codecs.STRING.encode("ann"), Codecs.STRING.encode(page)))
+        List<Entry> entries = Stream.of(pages)
+                .map(page -> new Entry(Codecs.STRING.encode("ann"), Codecs.STRING.encode(page), List.of()))
                 .toList();
         return new InputSample(Map.of("clicks", entries), 1);
     }

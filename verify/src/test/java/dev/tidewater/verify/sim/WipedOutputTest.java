@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** An output is emptied and moved while a copy of a batch is on its way. The repeat cannot be refused, but it must not be silent. */
+/** An output is emptied, and moved away and back, while a copy of a batch is on its way. The repeat cannot be refused, but it must not be silent. */
 class WipedOutputTest extends StagedCounts {
     /** What becomes of the worker whose request is held up. */
     enum Sender {
@@ -40,6 +40,8 @@ class WipedOutputTest extends StagedCounts {
     void start() {
         cluster.kafka().setMostStampAgeMillis(300_000);
         cluster.tap((_, ports) -> holding(ports));
+        // The job never lets a topic take stamps for longer than a quarter of this.
+        only(COUNTS.topic()).setProducerExpiryMillis(86_400_000);
         startAndCountTwo();
     }
 
@@ -48,7 +50,7 @@ class WipedOutputTest extends StagedCounts {
     void theStatusNamesTheOffsetsOfARepeatUntilAnOperatorHasSeenThem(Sender sender) {
         holdACopyOfTheThird(sender);
         only(COUNTS.topic()).trim(3);
-        only(COUNTS.topic()).rebuildFromRecords();
+        only(COUNTS.topic()).leaveAndReturn();
         pass(20);
         assertThat(problems()).isEmpty();
 

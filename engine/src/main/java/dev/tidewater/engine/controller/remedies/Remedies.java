@@ -28,6 +28,7 @@ public final class Remedies {
     private final RecordSkipper skipper;
     private final HungCalls hungCalls;
     private final OutputResumer resumer;
+    private final HarmlessDoubts harmlessDoubts;
     private final PartitionAdopter adopter;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
@@ -36,6 +37,7 @@ public final class Remedies {
     private final RepeatedResults repeats;
     private final JournalReplacer journalReplacer;
     private final FeatureLevelRaiser levels;
+    private final SchemaRejecter schemas;
 
     public Remedies(
             LeaderContext context,
@@ -48,8 +50,10 @@ public final class Remedies {
             LostTails lostTails,
             RepeatedResults repeats,
             JournalReplacer journalReplacer,
+            SchemaRejecter schemas,
             FeatureLevelRaiser levels) {
         this.levels = levels;
+        this.schemas = schemas;
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
         this.lostTails = lostTails;
@@ -59,6 +63,7 @@ public final class Remedies {
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
         this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
+        this.harmlessDoubts = new HarmlessDoubts(context, roster, resumer);
         this.adopter = new PartitionAdopter(context, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
@@ -80,7 +85,9 @@ public final class Remedies {
 
     public void tick() {
         inputWatch.tick();
+        harmlessDoubts.tick();
         hungCalls.tick();
+        schemas.tick();
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (isSpent(applied)) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
@@ -102,6 +109,8 @@ public final class Remedies {
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
             case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
             case Remedy.RaiseFeatureLevel raise -> then.accept(levels.assess(raise));
+            case Remedy.RejectSchema reject -> then.accept(schemas.assess(reject));
+            case Remedy.LiftVerdicts lift -> then.accept(schemas.assess(lift));
             case Remedy.ResetInput reset -> resetter.assess(reset, then);
         }
     }
@@ -117,6 +126,7 @@ public final class Remedies {
             case Remedy.ResumeOutput _ -> true;
             case Remedy.AdoptPartitions _ -> true;
             case Remedy.RaiseFeatureLevel _ -> true;
+            case Remedy.RejectSchema _, Remedy.LiftVerdicts _ -> true;
             case Remedy.ResetInput _ -> true;
         };
     }

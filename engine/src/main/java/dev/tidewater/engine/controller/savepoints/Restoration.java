@@ -27,6 +27,7 @@ import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.storage.schema.Vouching;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ public final class Restoration {
                             stage.input(),
                             stage.isInternal(),
                             layout.inputs().get(i).partitions(),
-                            Optional.of(layout.inputs().get(i).state().topicId()));
+                            Optional.of(layout.inputs().get(i).state().topicId()),
+                            layout.inputs().get(i).state().verdicts());
                 })
                 .toList();
     }
@@ -95,7 +97,12 @@ public final class Restoration {
                                     GrownOutputs.noteIn(prepared, savepoint, ports.log(), restored -> {
                                         JobTopology loaded =
                                                 LoadedTables.noteIn(restored, savepoint, found.modes(), extents);
-                                        decide(context, origin, savepoint, loaded, found.parts());
+                                        decide(
+                                                context,
+                                                origin,
+                                                savepoint,
+                                                withVerdicts(loaded, savepoint, found.modes()),
+                                                found.parts());
                                         found.skips()
                                                 .forEach(skip -> context.decisions()
                                                         .decide(new ControlEvent.RemedyApplied(skip)));
@@ -132,6 +139,17 @@ public final class Restoration {
         context.decisions()
                 .decide(new ControlEvent.Restored(
                         layout, starts, SchemaHistory.of(savepoint, writersOf(savepoint, origin))));
+    }
+
+    private static JobTopology withVerdicts(JobTopology layout, Savepoint savepoint, List<StageStart.Mode> modes) {
+        JobTopology restored = layout;
+        for (int stage = 0; stage < modes.size(); stage++) {
+            List<SchemaVerdict> saved = savepoint.inputs().get(stage).verdicts();
+            List<SchemaVerdict> kept =
+                    modes.get(stage) == StageStart.Mode.RESUME ? saved : SchemaVerdict.inAnotherTopic(saved);
+            restored = restored.with(stage, layout.inputs().get(stage).state().withVerdicts(kept));
+        }
+        return restored;
     }
 
     /** In another topic the same offsets are other records. */

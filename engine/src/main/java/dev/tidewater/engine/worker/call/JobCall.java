@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
@@ -11,6 +12,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
@@ -18,6 +20,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
@@ -38,6 +41,7 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.PinnedPages;
@@ -80,6 +84,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     private final Stage<K, V> stage;
+    private final JobTopology layout;
     private final StageIds partitionIds;
     private final boolean hasEventTime;
 
@@ -100,6 +105,7 @@ public final class JobCall<K, V> implements Context {
 
     private LoadedPages loaded = LoadedPages.NONE;
     private boolean pinning;
+    private int partition;
     private UndeclaredStates.@Nullable OfRange undeclared;
 
     /** Set once this attempt has been refused a state. It then fails, whatever the job makes of the exception. */
@@ -130,6 +136,7 @@ public final class JobCall<K, V> implements Context {
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
+        this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
@@ -143,7 +150,8 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** Says which range its next calls are for. */
-    public void serve(UndeclaredStates.OfRange ofRange) {
+    public void serve(int inPartition, UndeclaredStates.OfRange ofRange) {
+        partition = inPartition;
         undeclared = ofRange;
     }
 
@@ -320,9 +328,32 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
         parking.requireItsThread();
-        // Unencoded values are counted at their most, so only the first few are left so.
-        emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
-        // The exact limit is checked at the end. This only stops a call before it fills the heap.
+        if (output.hasEventTime()) {
+            emissions.addWhole(output, WholeRecords.encode(output, key, value, timestampMillis));
+        } else {
+            // Unencoded values are counted at their most, so only the first few are left so.
+            emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+        }
+        limitEmissions();
+    }
+
+    @Override
+    public <OK, OV> void emit(Output<OK, OV> output, OutputRecord<OK, OV> record) {
+        parking.requireItsThread();
+        emissions.addWhole(output, WholeRecords.encode(output, record, timestampMillis));
+        limitEmissions();
+    }
+
+    @Override
+    public Optional<InputRecord> inputRecord() {
+        parking.requireItsThread();
+        return timer != null || stage.isInternal()
+                ? Optional.empty()
+                : Optional.of(WholeRecords.read(layout.locate(partition), Objects.requireNonNull(records), index));
+    }
+
+    /** The exact limit is checked at the end. This only stops a call before it fills the heap. */
+    private void limitEmissions() {
         if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
             throw tooLarge();
         }
@@ -587,6 +618,9 @@ public final class JobCall<K, V> implements Context {
     }
 
     private Outcome outcomeOf(Throwable thrown) {
+        if (thrown instanceof UnknownSchemaException) {
+            return new Outcome.Failed(thrown);
+        }
         if (thrown instanceof BadRecordException) {
             return new Outcome.Rejected(String.valueOf(thrown.getMessage()));
         }

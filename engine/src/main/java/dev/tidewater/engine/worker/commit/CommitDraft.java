@@ -8,8 +8,10 @@ import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.journal.output.OutputBuffer;
 import dev.tidewater.engine.journal.output.OutputTopic;
+import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.worker.cache.CachedKey;
@@ -51,11 +53,15 @@ public final class CommitDraft {
     /** Those of them to which an event of this commit has written under another key than its own. */
     private final BitSet sharedKeyTopics = new BitSet();
 
+    private final long producerId;
+    private final FeatureGate features;
     private long number = 1;
     private long reservedBytes;
     private long bytes;
 
-    public CommitDraft(Job job, JobTopology layout) {
+    public CommitDraft(Job job, JobTopology layout, long producerId, FeatureGate features) {
+        this.producerId = producerId;
+        this.features = features;
         this.outputs = job.outputs();
         for (JobTopology.Topic topic : layout.outputs()) {
             OutputTopic known = new OutputTopic(topic.name(), topic.partitions());
@@ -75,6 +81,9 @@ public final class CommitDraft {
         for (int output = 0; output < outputs.size(); output++) {
             if (outputs.get(output).upserts()) {
                 upsertTopics.set(topicOfOutput.get(output).id());
+            }
+            if (outputs.get(output).hasIds()) {
+                topicOfOutput.get(output).known().markAsHavingIds();
             }
         }
         this.written = Stream.concat(job.outputTopics().stream().map(this::topic), topicOfOutput.stream())
@@ -153,6 +162,7 @@ public final class CommitDraft {
                     boolean overtakes = keysAreOwn(output, key, eventKey) && mayOvertake(output, upsert);
                     yield add(output, key, value, overtakes ? upsert : settle(upsert));
                 }
+                case Emitted.Whole record -> addWhole(record, eventKey, upsert);
             };
         }
         return upsert;
@@ -234,14 +244,37 @@ public final class CommitDraft {
         if (upserts && upsert >= 0 && !sharedKeyTopics.get(topic.id()) && replace(topic, upsert, key, value)) {
             return upsert;
         }
-        int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+        int partition = partitionOf(key, topic);
         OutputBuffer buffer = buffer(topic, partition);
-        long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+        long place = placeOf(topic, partition);
         int position = buffer.add(key, value);
         bytes += buffer.size() - position;
         if (upserts) {
             return place | position;
         }
+        return unlessIn(place, upsert);
+    }
+
+    private long addWhole(Emitted.Whole record, byte[] eventKey, long upsert) {
+        byte[] key = Objects.requireNonNull(record.entry().key());
+        boolean overtakes = keysAreOwn(record.output(), key, eventKey) && mayOvertake(record.output(), upsert);
+        long earlier = overtakes ? upsert : settle(upsert);
+        Topic topic = topicOfOutput.get(record.output());
+        int partition = partitionOf(key, topic);
+        add(topic, partition, record.entry());
+        return unlessIn(placeOf(topic, partition), earlier);
+    }
+
+    private static int partitionOf(byte[] key, Topic topic) {
+        return Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+    }
+
+    private long placeOf(Topic topic, int partition) {
+        return ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+    }
+
+    /** An upsert may not be replaced once its key has put another kind of record behind it in the same buffer. */
+    private static long unlessIn(long place, long upsert) {
         return upsert >>> Integer.SIZE == place >>> Integer.SIZE ? -1 : upsert;
     }
 
@@ -268,7 +301,7 @@ public final class CommitDraft {
         }
         long index = held.size();
         held.add(new Held(record.output(), record.value(), settle(upsert)));
-        reserve(record.value().mostBytes());
+        reserve(record.value().mostBytes() + ResultIds.bytesIn(outputs.get(record.output())));
         return FIRST_HELD - index;
     }
 
@@ -308,7 +341,7 @@ public final class CommitDraft {
     private OutputBuffer buffer(Topic topic, int partition) {
         OutputBuffer buffer = topic.buffers()[partition];
         if (buffer == null) {
-            buffer = new OutputBuffer(topic.known(), partition);
+            buffer = new OutputBuffer(topic.known(), partition, producerId, features);
             topic.buffers()[partition] = buffer;
         }
         if (buffer.isEmpty()) {
