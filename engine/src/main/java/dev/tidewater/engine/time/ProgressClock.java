@@ -19,6 +19,7 @@ public final class ProgressClock {
     /** Sound clocks differ by less. */
     private static final long LEAP_MILLIS = 100;
 
+    private static final long RESTART_GAP_MILLIS = 60_000;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** Leaves room to count on from any time that an edited export may hold. */
@@ -59,6 +60,18 @@ public final class ProgressClock {
     /** Whether a time is from before its last long leap, and so may be the present on a node that has not followed yet. */
     public boolean precedesLeap(long millis) {
         return millis < leapMillis;
+    }
+
+    /**
+     * Tells of a time that was read from Kafka or from the state. If that is how it first learns that the job's clock is far ahead, all
+     * nodes may have been down since. It then goes well past the time, so that no later one that was used before is used again.
+     */
+    public void observeStored(long millis) {
+        boolean mayBeOld = leapMillis == Long.MIN_VALUE && millis > nowMillis() + LEAP_MILLIS;
+        observe(millis);
+        if (mayBeOld) {
+            observe(earliestMillis() + RESTART_GAP_MILLIS);
+        }
     }
 
     /** Tells of a time that some node's clock has shown. */

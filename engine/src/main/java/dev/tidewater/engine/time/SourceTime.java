@@ -35,6 +35,10 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
         return stampMillis >= 0;
     }
 
+    public boolean isPrompt() {
+        return readMillis <= sentAfterMillis + PROMPT_MILLIS;
+    }
+
     public SourceTime withoutStamp() {
         return new SourceTime(NO_STAMP, sentAfterMillis, readMillis);
     }
@@ -43,17 +47,13 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
      * Whether this record counts as sent after another that has a later timestamp. That is certain if the other had been read by then.
      * Of two that were read promptly and at about the same time, it is assumed if their timestamps are too far apart to be true.
      */
-    public boolean follows(long otherStampMillis, long otherReadMillis) {
+    public boolean follows(long otherStampMillis, long otherReadMillis, boolean otherIsPrompt) {
         if (otherReadMillis < sentAfterMillis) {
             return true;
         }
-        return readMillis <= sentAfterMillis + PROMPT_MILLIS
+        return isPrompt()
+                && otherIsPrompt
                 && otherReadMillis <= readMillis + READ_JITTER_MILLIS
                 && otherStampMillis - stampMillis > otherReadMillis - sentAfterMillis + ProgressClock.TOLERANCE_MILLIS;
-    }
-
-    /** With a later time that it is known to have been sent after. */
-    public SourceTime sentAfter(long millis) {
-        return millis <= sentAfterMillis ? this : new SourceTime(stampMillis, millis, readMillis);
     }
 }

@@ -49,7 +49,7 @@ public final class AlignedJoin<K, V> {
             keepReplacedRow(input, lookup, source, summary);
             stage.function().process(key, value, context);
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
-            join(input, key, value, source.sentAfter(input.streamMillis()), summary);
+            join(input, key, value, source, input.streamMillis(), summary);
         } else {
             hold(input, source, offset, Arrays.copyOfRange(records.data(), start, end), summary);
         }
@@ -72,12 +72,13 @@ public final class AlignedJoin<K, V> {
     }
 
     public void join(@Nullable JoinInput input, K key, HeldEvent event) throws Exception {
-        join(input, key, decode(event.value()), event.source().sentAfter(event.streamMillis()), summary());
+        join(input, key, decode(event.value()), event.source(), event.streamMillis(), summary());
     }
 
-    private void join(@Nullable JoinInput input, K key, V event, SourceTime source, Summary summary) throws Exception {
+    private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
+            throws Exception {
         Optional<byte[]> earlier = source.hasStamp() && source.stampMillis() < summary.newestStampMillis()
-                ? RowHistory.of(context).seenBy(source, summary.newestStampMillis())
+                ? RowHistory.of(context).seenBy(source, streamMillis, summary.newestStampMillis())
                 : Optional.empty();
         if (input == null || earlier.isEmpty()) {
             stage.function().process(key, event, context);

@@ -142,7 +142,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
      * @param firstTimer empty if there is none, or it is being loaded
      */
     public boolean tick(Optional<Timer> firstTimer, long nowNanos) {
-        firstTimer.flatMap(JoinTimer::of).ifPresent(timer -> clock.observe(timer.setMillis()));
+        firstTimer.flatMap(JoinTimer::of).ifPresent(timer -> clock.observeStored(timer.setMillis()));
         // A range that is paused or stopped waits for something else.
         boolean isAtWork = hadTurn;
         hadTurn = false;
@@ -182,7 +182,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
      * @param heldUntilMillis the time that its key's held events wait for
      */
     SourceTime onThisClock(SourceTime source, boolean isChange, long heldUntilMillis) {
-        clock.observe(heldUntilMillis);
+        clock.observeStored(heldUntilMillis);
         long readMillis = source.readMillis();
         boolean mayBeBehind = clock.precedesLeap(readMillis)
                 || readMillis + ProgressClock.TOLERANCE_MILLIS < (isChange ? table : stream).deliveredMillis();

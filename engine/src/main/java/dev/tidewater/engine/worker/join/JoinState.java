@@ -113,23 +113,25 @@ public final class JoinState {
      * A version of a row that has been replaced.
      *
      * @param replacedMillis when the job read the change that replaced it
+     * @param wasPrompt whether the job kept up then
      * @param value the change that would bring it back, as it would be in the join's topic
      */
-    record EarlierRow(long replacedMillis, byte[] value) {
+    record EarlierRow(long replacedMillis, boolean wasPrompt, byte[] value) {
         /** Whether an event that was sent after a time may have been sent while this was the row. */
         boolean matters(long sentAfterMillis) {
             return replacedMillis >= sentAfterMillis;
         }
 
         private byte[] toBytes() {
-            return ByteBuffer.allocate(Long.BYTES + value.length)
+            return ByteBuffer.allocate(Long.BYTES + 1 + value.length)
                     .putLong(replacedMillis)
+                    .put((byte) (wasPrompt ? 1 : 0))
                     .put(value)
                     .array();
         }
 
         private static EarlierRow read(ByteBuffer in) {
-            return new EarlierRow(in.getLong(), rest(in));
+            return new EarlierRow(in.getLong(), in.get() != 0, rest(in));
         }
     }
 

@@ -21,7 +21,7 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
 
     /** Notes a change that is stamped later than all before it. */
     void append(SourceTime change, byte[] replacedRow) {
-        rows.put(change.stampMillis(), new EarlierRow(change.readMillis(), replacedRow));
+        rows.put(change.stampMillis(), new EarlierRow(change.readMillis(), change.isPrompt(), replacedRow));
     }
 
     /**
@@ -39,8 +39,12 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         return oldest.isPresent();
     }
 
-    /** Empty if the event sees the present row. */
-    Optional<byte[]> seenBy(SourceTime event, long newestStampMillis) {
+    /**
+     * Empty if the event sees the present row.
+     *
+     * @param streamMillis the stream's progress when the event arrived
+     */
+    Optional<byte[]> seenBy(SourceTime event, long streamMillis, long newestStampMillis) {
         // Those that it follows come first. There may be any number, so they are passed by halves.
         Optional<byte[]> seen = Optional.empty();
         long low = event.stampMillis();
@@ -48,8 +52,7 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         for (long after = low; low < high; after = low + (high - low) / 2) {
             Optional<Map.Entry<Long, EarlierRow>> next =
                     rows.scan(after + 1, null).first();
-            if (next.isEmpty()
-                    || !event.follows(next.get().getKey(), next.get().getValue().replacedMillis())) {
+            if (next.isEmpty() || !follows(event, streamMillis, next.get())) {
                 seen = next.map(entry -> entry.getValue().value());
                 high = after;
             } else {
@@ -73,5 +76,11 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         }
         rows.clear();
         return Optional.empty();
+    }
+
+    private static boolean follows(SourceTime event, long streamMillis, Map.Entry<Long, EarlierRow> change) {
+        EarlierRow replaced = change.getValue();
+        return !replaced.matters(streamMillis)
+                || event.follows(change.getKey(), replaced.replacedMillis(), replaced.wasPrompt());
     }
 }

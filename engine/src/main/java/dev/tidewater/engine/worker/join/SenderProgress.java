@@ -26,7 +26,7 @@ public final class SenderProgress implements InputProgress, Frontier.Reader {
         long before = marks.lowest();
         for (RangeWatermark mark : progress) {
             marks.raise(mark);
-            clock.observe(mark.watermark());
+            clock.observeStored(mark.watermark());
         }
         if (marks.lowest() > before) {
             byOffset.add(offset + 1, marks.lowest());
