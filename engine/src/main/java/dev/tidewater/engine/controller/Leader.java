@@ -84,6 +84,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
+    private final ProgressRelay progressRelay;
     private final FeatureLevelRaiser levels;
     private final Parts parts = new Parts();
 
@@ -133,6 +134,7 @@ final class Leader implements RpcEndpoint.Handler {
                 new SchemaRejecter(context, roster, copies),
                 levels);
         TableWaits tableWaits = new TableWaits(context, roster);
+        this.progressRelay = new ProgressRelay(context);
         this.overview = new StatusBuilder(
                 context, roster, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
         this.replies = new DurableReplies(context, overview);
@@ -209,6 +211,7 @@ final class Leader implements RpcEndpoint.Handler {
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
             case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
+            case Message.ProgressWanted wish -> progressRelay.onWanted(wish);
             case Message.Assignment _,
                     Message.Unchanged _,
                     Message.Evicted _,

@@ -6,4 +6,5 @@ public enum TimeProblem implements ProblemCode {
     FUTURE_RECORD,
     FUTURE_TIMESTAMPS_ALLOWED,
     IDLENESS_UNCONFIRMED,
+    JOIN_WAITING,
 }

@@ -19,12 +19,14 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.RecentFences;
 import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,7 @@ public final class RangeTask implements Participant {
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
+    private @Nullable InputProgress progress;
 
     /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
     private UsedTimes usedTimes = new UsedTimes(Long.MAX_VALUE);
@@ -296,8 +299,9 @@ public final class RangeTask implements Participant {
     }
 
     private Optional<WatermarkRule> newWatermarkRule() {
+        Frontier.Reader reader = progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY;
         return workshop.stages()
-                .newWatermarkRule(range().partition(), workshop.committer()::counted, this::watched, usedTimes);
+                .newWatermarkRule(range().partition(), workshop.committer()::counted, this::watched, usedTimes, reader);
     }
 
     private Stream<HungCall> inquiries() {
@@ -343,9 +347,12 @@ public final class RangeTask implements Participant {
                     .max()
                     .orElse(start.offset()));
         }
+        progress = workshop.stages()
+                .joins()
+                .newProgress(input, workshop.facilities().ports().witness());
         input.start(start, newWatermarkRule());
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
-        processor = new RangeProcessor(workshop, start, input, state);
+        processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
