@@ -4,6 +4,7 @@ mtype = {
     askTheOutput,      // without it: noRepeat
     awaitLastBatches,  // without it: noRepeat
     fenceTheProducer,  // without it: noRepeat
+    holdUntilChecked,  // without it: noRepeat
     findOwnLastCommit, // without it: noRepeat
     askAgain,          // without it: neverSilent
     doubtOldBrokers    // without it: neverSilent
@@ -35,12 +36,16 @@ bool oldBroker;
 
 // The closer. It has found so many commits before its fence.
 byte kept;
-bool fenced, mustWait, mustAskAgain, ended, reported, finished;
+bool fenced, mustAsk, mustWait, mustAskAgain, ended, reported, finished;
 
 // An ended term's successor publishes again all that came after the commits that were kept.
 inline check() {
     promise(noRepeat, !ended || output <= kept || (stray && moved));
     promise(neverSilent, !finished || output <= kept || reported)
+}
+
+inline ask() {
+    reported = reported || (output > kept && mustAsk && has(askTheOutput))
 }
 
 #define followsOwnCommit (counted == 0 || record[expected - 1] == counted || !has(findOwnLastCommit))
@@ -96,7 +101,9 @@ end:
         // A gap in the numbers shows the loss by itself.
         reported = kept < length;
         mustWait = epoch - epochAt[kept - 1] > 1 && has(awaitLastBatches);
-        mustAskAgain = (epoch != epochAt[kept - 1] || (oldBroker && has(doubtOldBrokers))) && has(askAgain);
+        // If the leader that took the last commit also takes the fence, no output is asked at all.
+        mustAsk = epoch != epochAt[kept - 1] || (oldBroker && has(doubtOldBrokers));
+        mustAskAgain = mustAsk && has(askAgain);
         record[length] = FENCE;
         length++;
         fenced = true
@@ -106,8 +113,10 @@ end:
     // The stamps have grown too old.
     :: d_step { mustWait -> sent = output }
     fi;
+    // If the output still lacks some of the journal's results, the term may end here. Its successor then holds back its own.
+    d_step { ask(); ended = !reported && !has(holdUntilChecked); check() }
     refusing = mustAskAgain && has(fenceTheProducer);
-    d_step { reported = reported || (output > kept && has(askTheOutput)); ended = !reported; check() }
+    d_step { ask(); ended = ended || !reported; check() }
     // The stamps have grown too old, whether or not it had waited for that.
     d_step { sent = output; reported = reported || (output > kept && mustAskAgain); finished = true; check() }
 }
