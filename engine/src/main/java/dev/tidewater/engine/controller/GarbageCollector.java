@@ -6,6 +6,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.LoggedSavepoint;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.UnfinishedTerm;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
@@ -163,6 +164,9 @@ final class GarbageCollector {
                 context.decisions().decide(new ControlEvent.Advanced(member.term(), point));
             }
             keepFrom[member.admission().journal()] = point.seekOffset();
+        }
+        for (UnfinishedTerm term : state.outputs().unfinished()) {
+            keepFrom[term.admission().journal()] = term.from().seekOffset();
         }
         roots.forEach(root -> spare(root.spans(), keepFrom));
         List<Partition> journals =

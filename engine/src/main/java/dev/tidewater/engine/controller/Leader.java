@@ -14,6 +14,7 @@ import dev.tidewater.engine.controller.membership.ClosingTerms;
 import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.membership.FailureDetector;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.OutputInheritance;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
@@ -117,7 +118,8 @@ final class Leader implements RpcEndpoint.Handler {
         this.hungCalls = new HungCalls(context, roster, stuck, copies);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
-        this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
+        this.journalReplacer =
+                new JournalReplacer(context, journal, roster, closingTerms, savepoints, this::endWithoutFence);
         this.earlierReceipts = new EarlierReceipts(context);
         this.lostTails = new LostTails(context, closingTerms, earlierReceipts);
         this.repeats = new RepeatedResults(context);
@@ -277,6 +279,7 @@ final class Leader implements RpcEndpoint.Handler {
             }
             Fallbacks.log(context, report);
             lostTails.onReport(report);
+            report.pendingOutputs().forEach(pending -> OutputInheritance.log(context, pending));
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);

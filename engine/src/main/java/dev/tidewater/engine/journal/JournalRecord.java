@@ -17,6 +17,7 @@ import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
 public sealed interface JournalRecord {
@@ -31,6 +32,7 @@ public sealed interface JournalRecord {
      * @param outputEnds with a restatement, and including this commit's own outputs. Earlier releases wrote none
      * @param receipts all of the term's with a restatement, and otherwise the new ones
      * @param lateCopies likewise
+     * @param backlog only with a restatement
      */
     @Case(1)
     record Commit(
@@ -44,7 +46,8 @@ public sealed interface JournalRecord {
             @Field(33) List<OutputEnds> outputEnds,
             @Field(34) List<Receipt> receipts,
             @Field(value = 35, optional = true) long address,
-            @Field(95) List<LateCopy> lateCopies)
+            @Field(95) List<LateCopy> lateCopies,
+            @Field(260) Optional<BacklogNotes> backlog)
             implements JournalRecord, Addressed {
         /** One that tells nothing of earlier outputs. */
         public Commit(
@@ -66,7 +69,27 @@ public sealed interface JournalRecord {
                     List.of(),
                     List.of(),
                     0,
-                    List.of());
+                    List.of(),
+                    Optional.empty());
+        }
+
+        /** The same commit with all unpublished batches before its own, so that a finisher needs no earlier one. */
+        public Commit carrying(List<OutputBatch> unpublished, Optional<BacklogNotes> notes) {
+            List<OutputBatch> all =
+                    Stream.concat(unpublished.stream(), outputs.stream()).toList();
+            return new Commit(
+                    term,
+                    number,
+                    number - 1,
+                    restatement,
+                    sections,
+                    all,
+                    silentOutputs,
+                    outputEnds,
+                    receipts,
+                    address,
+                    lateCopies,
+                    notes);
         }
     }
 
@@ -124,6 +147,10 @@ public sealed interface JournalRecord {
             @Field(5) Position floor) {
         public long endSequence() {
             return firstSequence + count;
+        }
+
+        public OutputBatch withFloor(Position other) {
+            return new OutputBatch(partition, firstSequence, count, records, other);
         }
     }
 }

@@ -185,6 +185,7 @@ public sealed interface Message {
      *
      * @param sinceFenceMillis how long ago, at least, an owner was last fenced, if one may have been
      * @param trust empty if there is nothing to say
+     * @param pendingOutputs its own, and those of its ranges' earlier owners
      */
     @Case(7)
     record Assignment(
@@ -200,7 +201,8 @@ public sealed interface Message {
             @Field(70) Optional<Stop> stop,
             @Field(60) Optional<Long> sinceFenceMillis,
             @Field(111) Optional<Trust> trust,
-            @Field(115) List<HeldRecord> heldRecords)
+            @Field(115) List<HeldRecord> heldRecords,
+            @Field(260) List<PendingOutputs> pendingOutputs)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */
@@ -213,15 +215,18 @@ public sealed interface Message {
     record Evicted(@Field(1) long nonce) implements Notice {}
 
     /**
-     * Old owner to new: this epoch is released, and its outputs are published.
+     * Old owner to new: this epoch is released. It is sent again as the epoch's pending outputs get published.
      *
      * @param sinceFenceMillis how long ago, at least, an earlier owner of its keys was fenced, if one may have been
+     * @param pendingOutputs all that may be unpublished for its keys
      */
     @Case(10)
     record Handover(
             @Field(1) String instance,
             @Field(2) Checkpoint closing,
-            @Field(60) Optional<Long> sinceFenceMillis) implements Notice {}
+            @Field(60) Optional<Long> sinceFenceMillis,
+            @Field(260) List<PendingOutputs> pendingOutputs)
+            implements Notice {}
 
     /** Controller to worker, admitted or not: the job's store has this marker or a later one. */
     @Case(15)

@@ -15,7 +15,7 @@ import java.util.Optional;
  * What a worker tells the controller with each heartbeat.
  *
  * @param restatement the last one that counted
- * @param released closing checkpoints whose outputs are published, until the controller has logged them
+ * @param released closing checkpoints that have been handed over, until the controller has logged them
  * @param stalledMillis how long its commit in flight, or a release, has been waiting for Kafka
  * @param vitals about once a second
  * @param skippedTimers the nonces of the standing remedies whose timers it has skipped, in commits that count
@@ -30,6 +30,7 @@ import java.util.Optional;
  * @param unreachedInputs some that this process has failed to read, in this term or an earlier one, and still does not get through to
  * @param repeats where late copies of its results have been written
  * @param lateCopies all that it watches for, if it has a release or a fallback. The job can go on from those with no journal to find them in
+ * @param pendingOutputs what it knows of them, and its assignment does not
  */
 public record Report(
         @Field(1) Readiness stance,
@@ -56,4 +57,5 @@ public record Report(
         @Field(91) List<Partition> unreachedInputs,
         @Field(95) List<LateCopy.Repeat> repeats,
         @Field(160) List<LateCopy> lateCopies,
-        @Field(150) List<UnreadTime> unreadTimes) {}
+        @Field(150) List<UnreadTime> unreadTimes,
+        @Field(260) List<PendingOutputs> pendingOutputs) {}

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.commit.TermOutputs;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.TroubleLog;
 import dev.tidewater.engine.worker.migration.TermContext;
@@ -89,6 +91,8 @@ final class HeartbeatBuilder {
         List<Checkpoint> released = ranges.stream()
                 .flatMap(range -> range.unloggedClosing().stream())
                 .toList();
+        TermOutputs outputs = committer.outputs();
+        List<PendingOutputs> pending = outputs.unloggedPending();
         return new Report(
                 stance.get(),
                 committer.restatement(),
@@ -106,26 +110,27 @@ final class HeartbeatBuilder {
                 Optional.of(scrubber.status()),
                 committer.isThrottled(),
                 committer.timeoutMillis(),
-                committer.doubts(),
+                outputs.doubts(),
                 committer.stuckOutputs(),
-                committer.isAnyOutputRefused(),
+                outputs.isAnyRefused(),
                 diskFault
                         .get()
                         .or(() -> Optional.of("it cannot reach the store").filter(_ -> guard.isUnreachable())),
-                committer.lostOutputs(),
+                outputs.lost(),
                 stored,
-                committer.unjournaledReceipts(),
+                outputs.unjournaledReceipts(),
                 unreachedInputs.partitions(),
-                committer.repeats(),
-                released.isEmpty() && stored.isEmpty() ? List.of() : committer.lateCopies(),
-                ranges.stream().flatMap(RangeTask::unreadTimes).toList());
+                outputs.repeats(),
+                released.isEmpty() && stored.isEmpty() && pending.isEmpty() ? List.of() : outputs.lateCopies(),
+                ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
+                pending);
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
     private RangeStatus withWait(RangeTask range, RangeStatus status) {
         return status.waitingFor(status.waitsFor()
                 .map(own -> workshop.committer()
-                        .waitsFor()
+                        .waitsFor(range.epoch())
                         .or(() -> snapshots.waitOf(range))
                         .orElse(cuts.waitOf(range).orElse(own))));
     }

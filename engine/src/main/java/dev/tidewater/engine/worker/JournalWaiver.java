@@ -36,7 +36,7 @@ final class JournalWaiver {
         }
         // No finisher can come any more, and a release waits for the outputs.
         while (ordered && resumptionsTaken < assignment.resumptions().size()) {
-            committer.resume(assignment.resumptions().get(resumptionsTaken++));
+            committer.outputs().resume(assignment.resumptions().get(resumptionsTaken++));
         }
     }
 

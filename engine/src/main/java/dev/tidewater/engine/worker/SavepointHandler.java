@@ -144,10 +144,14 @@ final class SavepointHandler {
             List<Checkpoint> parts = request.ranges().stream()
                     .flatMap(reach -> checkpointOf(reach).stream())
                     .toList();
-            committer.whenPublished(() -> reply.accept(
-                    parts.size() == request.ranges().size()
-                            ? new Response.Parts(parts)
-                            : new Response.Declined("a range has moved on")));
+            // The term stops following the outputs that a range had inherited, once that range is retired.
+            committer
+                    .outputs()
+                    .whenPublished(() -> reply.accept(
+                            parts.size() == request.ranges().size()
+                                            && parts.stream().allMatch(part -> ranges.containsKey(part.epoch()))
+                                    ? new Response.Parts(parts)
+                                    : new Response.Declined("a range has moved on")));
         });
         committer.restateNow();
     }

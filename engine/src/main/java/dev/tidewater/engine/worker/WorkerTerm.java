@@ -20,7 +20,6 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.store.StoreGuard;
-import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.time.ClockPoll;
@@ -126,8 +125,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.link = new ControllerLink(facilities, worker.controllers(), this::heartbeatReport);
         CommitDraft draft = new CommitDraft(job, layout);
         LatencyLog pulse = new LatencyLog(facilities);
-        Committer committer =
-                new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
+        Committer committer = new Committer(
+                facilities, pulse, topics, draft, ranges, this::wake, link::reportSoon, () -> end(Ending.FENCED));
         JobClock clock = new JobClock(
                 ports.loop(),
                 ports.log()::nowMillis,
@@ -197,6 +196,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 () -> workshop.services().problem(facilities.admission().info().id()).stream()
                         .toList());
         parts.onTick(this::tickRanges);
+        parts.onTick(committer.outputs()::tick);
         parts.onTick(inputs::watchEnds);
         parts.onTick(clock::tick);
         parts.onTick(clockPoll::tick);
@@ -235,12 +235,13 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                     take(assignment);
                 }
             }
-            case Message.Handover(String instance, Checkpoint closing, Optional<Long> sinceFenceMillis)
-            when instance.equals(instance()) -> {
+            case Message.Handover handover
+            when handover.instance().equals(instance()) -> {
+                Optional<Long> fencedNanos = workshop.services().fences().nanosOf(handover.sinceFenceMillis());
                 handovers.put(
-                        closing.epoch(),
-                        new RangeTask.Handed(
-                                closing, workshop.services().fences().nanosOf(sinceFenceMillis)));
+                        handover.closing().epoch(),
+                        new RangeTask.Handed(handover.closing(), fencedNanos, handover.pendingOutputs()));
+                workshop.committer().outputs().inherited().onHandover(handover);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
                 }
@@ -306,7 +307,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     }
 
     boolean holdsRanges() {
-        return !ranges.isEmpty();
+        return !ranges.isEmpty() || workshop.committer().outputs().owesSuccessors();
     }
 
     /** @see Committer#quit */
@@ -338,7 +339,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
-        workshop.committer().onLayout(assignment.layout());
+        workshop.committer().outputs().onAssignment(assignment);
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {
@@ -387,11 +388,12 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         for (RangeTask range : inTurn) {
             workshop.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
             if (knowsTheTime
-                    && workshop.committer().hasRoom()
+                    && workshop.committer().hasRoomFor(range.epoch())
                     && snapshots.hasRoomFor(range)
                     && !cuts.isPaused(range)) {
                 more |= range.process(startNanos, deadlineNanos);
             }
+            workshop.committer().endTurn(range.epoch());
         }
         if (snapshots.waitsForCommit()) {
             workshop.committer().commitNow();
@@ -420,7 +422,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             range.tick();
             bytesToMove += range.bytesToMove();
         }
-        facilities.pacer().tick(bytesToMove, workshop.committer().stalledNanos());
+        facilities.pacer().tick(bytesToMove, workshop.committer().commitStalledNanos());
         snapshots.startDue(workshop.committer().counted());
         wake();
     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -27,6 +28,7 @@ class CutOffLeaderTest extends StagedCounts {
     @BeforeEach
     void start() {
         cluster.tap(this::cuttable);
+        cluster.overhearControllers(this::cutOffTheFirstLeader);
         startAndCountTwo();
         pass(4);
         claimsBefore = claims();
@@ -40,6 +42,7 @@ class CutOffLeaderTest extends StagedCounts {
         pass(60);
 
         assertThat(cutOff).hasSize(1);
+        assertThat(claims()).isEqualTo(claimsBefore);
         assertRight(3);
     }
 
@@ -114,7 +117,13 @@ class CutOffLeaderTest extends StagedCounts {
         return records.size();
     }
 
-    /** The first controller to ask for the topic is the one that leads. */
+    /** Only a leader sends assignments. */
+    private void cutOffTheFirstLeader(Machine controller, Message message) {
+        if (cutOff.isEmpty() && message instanceof Message.Assignment) {
+            cutOff.add(controller);
+        }
+    }
+
     @SuppressWarnings("unchecked")
     private Ports cuttable(Machine machine, Ports ports) {
         Log log = (Log) Proxy.newProxyInstance(
@@ -123,9 +132,6 @@ class CutOffLeaderTest extends StagedCounts {
                             && arguments != null
                             && arguments[0] instanceof Partition partition
                             && partition.topic().equals(cutTopic);
-                    if (toTopic && cutOff.isEmpty() && cluster.controllers().contains(machine)) {
-                        cutOff.add(machine);
-                    }
                     if (!toTopic || !cutOff.contains(machine)) {
                         return method.invoke(ports.log(), arguments);
                     }

@@ -9,6 +9,7 @@ import dev.tidewater.engine.journal.JournalRecord.Commit;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.journal.output.OutputRecovery;
 import dev.tidewater.engine.journal.output.Publisher;
+import dev.tidewater.engine.journal.output.RecoveredHolds;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
@@ -17,6 +18,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
@@ -66,7 +68,7 @@ class FinisherTest {
         }
     };
     private final OutputRecovery finisher =
-            new OutputRecovery(ports, JOURNAL, TERM, new RecoveryPoint(1, 0), publisher, budget);
+            new OutputRecovery(ports, JOURNAL, TERM, new RecoveryPoint(1, 0), publisher, noHolds(), budget);
     private final List<Long> stuck = new ArrayList<>();
     private final List<Long> flowing = new ArrayList<>();
     private long mostHeldBytes;
@@ -138,7 +140,8 @@ class FinisherTest {
                     new OutputBatch(STUCK, 0, backlog, records((long) i * backlog, backlog), Position.BEGINNING);
             Commit commit = new Commit(term, 1, 0, Optional.empty(), List.of(), List.of(carried), List.of());
             Publisher own = Publisher.ofFencedTerm(ports, JOURNAL, i + 1, Runnable::run);
-            others.add(new OutputRecovery(ports, JOURNAL, term, new RecoveryPoint(1, append(commit)), own, budget));
+            others.add(new OutputRecovery(
+                    ports, JOURNAL, term, new RecoveryPoint(1, append(commit)), own, noHolds(), budget));
             others.getLast().onCommit(commit);
             others.getLast().finish(append(new JournalRecord.Fence(term)), true, () -> ended.add(term));
         }
@@ -153,6 +156,10 @@ class FinisherTest {
 
         assertThat(ended).hasSize(terms);
         assertThat(stuck.stream().sorted().toList()).isEqualTo(upTo(terms * backlog));
+    }
+
+    private static RecoveredHolds noHolds() {
+        return new RecoveredHolds(_ -> PartitionSet.NONE);
     }
 
     private long heldByOthers() {

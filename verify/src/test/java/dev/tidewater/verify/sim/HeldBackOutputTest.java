@@ -202,7 +202,7 @@ class HeldBackOutputTest {
         OutputWatch watch =
                 OutputWatch.start(ports, List.of(new OutputTopic(OUTPUT.topic(), 1)), Duration.ofHours(1), () -> {});
         world.timeline().runFor(100 * MILLIS);
-        assertThat(watch.isReady()).isTrue();
+        assertThat(watch.isReady(true)).isTrue();
         Publisher publisher = Publisher.ofOwnTerm(ports, JOURNAL, PRODUCER, watch, check, () -> {});
         publisher.wasUnfencedAt(AbsenceProof.now(ports));
         return publisher;

@@ -31,7 +31,7 @@ class StuckOutputTest extends StagedJob {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aReleaseThatWaitsForAnOutputGetsNobodyFenced(boolean offline) {
+    void aMoveGetsPastAStuckOutputWithNobodyFenced(boolean offline) {
         startAndServeEveryKey();
         List<Term> terms = terms();
         Runnable mend = offline ? cluster.kafka().takeOffline(Ledger.DEAD_LETTERS) : refuseDeadLetters();
@@ -42,7 +42,7 @@ class StuckOutputTest extends StagedJob {
         operator.client().command(new Command.Rescale(scenario.workers() + 1), _ -> {});
         world.timeline().runFor(60 * SECONDS);
 
-        assertThat(operator.status().orElseThrow().plan().finished()).isFalse();
+        assertThat(operator.status().orElseThrow().plan().finished()).isTrue();
         assertThat(terms()).isEqualTo(terms);
 
         mend.run();
@@ -65,7 +65,7 @@ class StuckOutputTest extends StagedJob {
                 .toList();
     }
 
-    /** The move's releases wait for the dead letters, so their last commits lie before the one that carries those again. */
+    /** The move's releases leave the dead letters pending, so their last commits lie before the one that carries those again. */
     @ParameterizedTest
     @CsvSource({"0, true", "5000, false"})
     void aCrashAfterACommitThatCarriesOutputsAgainLosesAndRepeatsNothing(long millisLater, boolean inAMove) {

@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.StoreMarker;
@@ -71,7 +72,7 @@ public sealed interface ControlEvent {
     @Case(6)
     record Adopted(@Field(1) Epoch epoch) implements ControlEvent {}
 
-    /** An epoch has its last checkpoint, and its outputs are published. */
+    /** An epoch has its last checkpoint. Its outputs are published, but for those that are logged as pending. */
     @Case(7)
     record Closed(@Field(1) Checkpoint closing) implements ControlEvent {}
 
@@ -132,6 +133,20 @@ public sealed interface ControlEvent {
     /** An operator has settled a doubt about a term's outputs. The term is to be fenced, and its finisher goes by this. */
     @Case(22)
     record OutputResumed(@Field(1) Term term, @Field(2) Resumption resumption) implements ControlEvent {}
+
+    /** A step in publishing the results that ranges left behind when they changed hands; see {@link LoggedOutputs}. */
+    sealed interface OfOutputs extends ControlEvent {}
+
+    /** It replaces what was logged for that epoch. With no partitions, all is published. */
+    @Case(260)
+    record OutputsPending(@Field(1) PendingOutputs outputs) implements OfOutputs {}
+
+    /** The same for a term that has ended, or ends with this record. */
+    @Case(261)
+    record TermUnfinished(@Field(1) UnfinishedTerm term) implements OfOutputs {}
+
+    @Case(262)
+    record FloorFound(@Field(1) LoggedOutputs.Floor floor) implements OfOutputs {}
 
     /** A step of the one savepoint that is under way; see {@link LoggedSavepoint}. */
     sealed interface OfSavepoint extends ControlEvent {}
@@ -278,7 +293,8 @@ public sealed interface ControlEvent {
             @Field(70) Optional<Stop> stop,
             @Field(53) Optional<String> chosenInstance,
             @Field(95) Optional<LoggedRepeats> repeats,
-            @Field(value = 220, optional = true) int requiredLevel)
+            @Field(value = 220, optional = true) int requiredLevel,
+            @Field(260) Optional<LoggedOutputs.Restated> outputs)
             implements ControlEvent {}
 
     /**

@@ -52,6 +52,7 @@ public final class ControlState {
     private SchemaHistory provenance = SchemaHistory.NONE;
     private LoggedRemedies remedies = LoggedRemedies.NONE;
     private LoggedTails tails = new LoggedTails();
+    private LoggedOutputs outputs = new LoggedOutputs();
     private final LateCopies repeats = new LateCopies();
     private long version;
     private Optional<JobTopology> layout = Optional.empty();
@@ -91,6 +92,7 @@ public final class ControlState {
                 stop = stop.filter(it -> !savings.getLast().undoes(it));
             }
             case ControlEvent.OfTails step -> tails.apply(step);
+            case ControlEvent.OfOutputs step -> outputs.apply(step);
             case ControlEvent.OfRepeats step -> repeats.apply(step);
             case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
             case ControlEvent.Admitted(Admission admission, Code code, long timeoutMillis) -> {
@@ -130,10 +132,13 @@ public final class ControlState {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
                 remove(member(term));
                 tails.onTermEnded(term);
+                outputs.onTermEnded(term);
             }
             case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
                 members.put(term, member(term).advancedTo(point));
+            case ControlEvent.OutputResumed resumed
+            when hasEnded(resumed.term()) -> outputs.onResumed(resumed.term(), resumed.resumption());
             case ControlEvent.OutputResumed resumed ->
                 members.put(resumed.term(), member(resumed.term()).with(resumed.resumption()));
             case ControlEvent.Concluded(PastPlan past) -> {
@@ -208,7 +213,8 @@ public final class ControlState {
                 stop,
                 chosenInstance,
                 Optional.of(repeats.restate()),
-                requiredLevel());
+                requiredLevel(),
+                outputs.restate());
     }
 
     /** Counts events, across all leaders. */
@@ -272,6 +278,10 @@ public final class ControlState {
 
     public LateCopies repeats() {
         return repeats;
+    }
+
+    public LoggedOutputs outputs() {
+        return outputs;
     }
 
     public LoggedTails tails() {
@@ -342,9 +352,11 @@ public final class ControlState {
         return findMember(term).orElseThrow();
     }
 
-    /** A released worker may go when it holds nothing. It is never called back after that. */
+    /** A released worker may go when it holds and owes nothing. It is never called back after that. */
     public boolean isDismissed(Member member) {
-        return member.role() == Role.LEAVING && !byOwner.containsKey(member.term());
+        return member.role() == Role.LEAVING
+                && !byOwner.containsKey(member.term())
+                && !outputs.owners().contains(member.term());
     }
 
     /** Oldest first. */
@@ -497,6 +509,7 @@ public final class ControlState {
         fallbacks.clear();
         restated.fallbacks().forEach(fallback -> fallbacks.put(fallback.epoch(), fallback));
         tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
+        outputs = restated.outputs().map(LoggedOutputs::of).orElseGet(LoggedOutputs::new);
         repeats.restore(restated.repeats().orElse(LoggedRepeats.NONE));
         chosenInstance = restated.chosenInstance();
         savings.clear();

@@ -131,6 +131,10 @@ public final class Admissions {
     private BitSet takenJournals() {
         BitSet taken = new BitSet();
         context.state().members().forEach(member -> taken.set(member.admission().journal()));
+        context.state()
+                .outputs()
+                .unfinished()
+                .forEach(term -> taken.set(term.admission().journal()));
         underWay.values().forEach(taken::set);
         return taken;
     }

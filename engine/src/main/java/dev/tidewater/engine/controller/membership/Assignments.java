@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ public final class Assignments {
                 });
             }
             case ControlEvent.Closed(Checkpoint closing) -> changed(closing.range());
+            case ControlEvent.OutputsPending(PendingOutputs pending) -> changed(pending.range());
             case ControlEvent.Retired(Epoch epoch) ->
                 changed(state.tenure(epoch).range());
             case ControlEvent.TermEnded ended ->
@@ -99,6 +101,8 @@ public final class Assignments {
                     ControlEvent.Adopted _,
                     ControlEvent.OfTails _,
                     ControlEvent.OfRepeats _,
+                    ControlEvent.TermUnfinished _,
+                    ControlEvent.FloorFound _,
                     ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
                     ControlEvent.ProbesPassed _,
@@ -141,7 +145,11 @@ public final class Assignments {
     }
 
     private void changed(Range range) {
-        state.overlapping(range).map(EpochState::owner).filter(roster::isAlive).forEach(this::changed);
+        Stream.concat(
+                        state.overlapping(range).map(EpochState::owner),
+                        state.outputs().overlapping(range).map(PendingOutputs::owner))
+                .filter(roster::isAlive)
+                .forEach(this::changed);
     }
 
     private void changed(Term term) {
@@ -167,7 +175,8 @@ public final class Assignments {
                         state.stop(),
                         fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
                         state.provenance().trustIn(member.code()),
-                        heldRecords);
+                        heldRecords,
+                        OutputInheritance.listFor(state, term));
                 HeartbeatTracker.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {

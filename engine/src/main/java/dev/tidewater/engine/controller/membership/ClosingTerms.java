@@ -2,40 +2,46 @@ package dev.tidewater.engine.controller.membership;
 
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.UnfinishedTerm;
 import dev.tidewater.engine.journal.output.ExcessSearches;
 import dev.tidewater.engine.journal.output.OutputRecovery;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Reachability;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The terms that this leader is closing. Nobody can take over a term's ranges, or its worker's id, until it is closed, so
- * one that is stuck is logged and shown in the status.
+ * one that is stuck is logged and shown in the status. So is one that has ended, and whose last results are stuck.
  */
 public final class ClosingTerms {
     private static final Logger LOG = LoggerFactory.getLogger(ClosingTerms.class);
-    private static final long MOST_OUTPUT_BYTES = 64 << 20;
+    private static final long MAX_OUTPUT_BYTES = 64 << 20;
 
-    /** Twice what a worker leaves unpublished before it waits. */
+    /** Twice what a worker leaves unpublished for one partition before it waits. */
     private static final int COMMITS_TO_HOLD = 8;
 
-    private static final int MOST_PROBED = 16;
+    private static final int MAX_PROBED = 16;
 
     private final LeaderContext context;
     private final TermCloser.Shared shared;
+    private final UnfinishedTerms unfinished;
     private final Reachability reachability;
     private final Map<Term, TermCloser> closers = new TreeMap<>();
     private final Map<Term, String> logged = new HashMap<>();
@@ -46,7 +52,11 @@ public final class ClosingTerms {
                 context.ports().loop(),
                 context.settings().failureTimeout(),
                 context.ports().log()::extent);
-        this.shared = new TermCloser.Shared(new SharedBudget(), new ExcessSearches(context.ports()));
+        SharedBudget budget = new SharedBudget();
+        ExcessSearches searches = new ExcessSearches(context.ports());
+        this.unfinished = new UnfinishedTerms(
+                context, term -> new OutputFinisher(context, term.admission(), term.from(), budget, searches));
+        this.shared = new TermCloser.Shared(budget, searches, unfinished);
     }
 
     /** All that has been decided about the member must be durable. */
@@ -58,7 +68,7 @@ public final class ClosingTerms {
                         sequel.onClosed(closings, fenceOffset);
                     }
                 }));
-        Objects.requireNonNull(closers.get(term)).resume(member.resumptions());
+        Objects.requireNonNull(closers.get(term)).finisher().resume(member.resumptions());
     }
 
     public void onJoin(Message.Join join) {
@@ -75,10 +85,9 @@ public final class ClosingTerms {
         return closers.remove(term) != null;
     }
 
-    /** None while an operator's answer is on its way to the finisher, so that no doubt is answered twice. */
-    public List<OutputDoubt> doubtsOf(Member member) {
-        TermCloser closer = closers.get(member.term());
-        return closer != null && closer.hasTaken(member.resumptions()) ? closer.doubts() : List.of();
+    /** @see OutputFinisher#doubts */
+    public List<OutputDoubt> doubtsOf(Term term, List<Resumption> resumptions) {
+        return finisherOf(term).map(finisher -> finisher.doubts(resumptions)).orElse(List.of());
     }
 
     /** Those of which it is not known whether their journals have lost commits, since an output does not answer or results may be on their way to one. */
@@ -92,36 +101,49 @@ public final class ClosingTerms {
     /** Passes on what operators have decided, and logs each problem when it begins or changes. */
     public void tick() {
         List.copyOf(closers.values()).forEach(TermCloser::endIfReady);
+        unfinished.tick();
+        Duration timeout = context.settings().failureTimeout();
+        Stream<Partition> awaited = Stream.concat(
+                closers.values().stream().flatMap(closer -> closer.findAwaited(timeout).stream()),
+                unfinished.finishers().stream().flatMap(finisher -> finisher.findAwaited(timeout).stream()));
         context.decisions()
-                .noteUnreached(closers.values().stream()
-                        .flatMap(closer -> closer.findAwaited(context.settings().failureTimeout()).stream())
-                        .distinct()
-                        .limit(MOST_PROBED)
+                .noteUnreached(awaited.distinct()
+                        .limit(MAX_PROBED)
                         .filter(reachability::failsToReach)
                         .toList());
-        closers.forEach((term, closer) -> {
-            List<Resumption> resumptions = context.state().member(term).resumptions();
-            if (!closer.hasTaken(resumptions)) {
-                context.decisions().whenDurable(() -> closer.resume(resumptions));
-            }
+        closers.forEach((term, closer) ->
+                closer.finisher().tick(context.state().member(term).resumptions()));
+        List<Term> terms = terms().toList();
+        logged.keySet().retainAll(Set.copyOf(terms));
+        for (Term term : terms) {
             problemOf(term)
                     .map(Problem::text)
                     .filter(problem -> !problem.equals(logged.put(term, problem)))
                     .ifPresent(problem -> LOG.warn("{}", problem));
-        });
+        }
     }
 
     public List<Problem> problems() {
-        return closers.keySet().stream()
-                .flatMap(term -> problemOf(term).stream())
-                .toList();
+        return terms().flatMap(term -> problemOf(term).stream()).toList();
+    }
+
+    Optional<OutputFinisher> finisherOf(Term term) {
+        return Optional.ofNullable(closers.get(term)).map(TermCloser::finisher).or(() -> unfinished.find(term));
+    }
+
+    private Stream<Term> terms() {
+        return Stream.concat(
+                closers.keySet().stream(),
+                context.state().outputs().unfinished().stream().map(UnfinishedTerm::term));
     }
 
     private Optional<Problem> problemOf(Term term) {
-        return Optional.ofNullable(closers.get(term))
-                .flatMap(TermCloser::problem)
-                .map(why -> why.prefixed(
-                        "the failover of " + idOf(term) + " is blocked, and its ranges are down: the controller "));
+        TermCloser closer = closers.get(term);
+        return closer == null
+                ? unfinished.problemOf(term)
+                : closer.problem()
+                        .map(why -> why.prefixed("the failover of " + idOf(term)
+                                + " is blocked, and its ranges are down: the controller "));
     }
 
     private String idOf(Term term) {
@@ -133,12 +155,19 @@ public final class ClosingTerms {
         @Override
         public long roomBytes() {
             long enoughBytes = (long) COMMITS_TO_HOLD * context.settings().commitBytes();
-            return Math.min(enoughBytes, MOST_OUTPUT_BYTES / Math.max(1, closers.size()));
+            return Math.min(
+                    enoughBytes,
+                    MAX_OUTPUT_BYTES
+                            / Math.max(
+                                    1, closers.size() + unfinished.finishers().size()));
         }
 
         @Override
         public boolean isExhausted() {
-            return closers.values().stream().mapToLong(TermCloser::heldBytes).sum() > 2 * MOST_OUTPUT_BYTES;
+            return Stream.concat(closers.values().stream().map(TermCloser::finisher), unfinished.finishers().stream())
+                            .mapToLong(OutputFinisher::heldBytes)
+                            .sum()
+                    > 2 * MAX_OUTPUT_BYTES;
         }
     }
 }

@@ -19,6 +19,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.PartitionSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,9 +33,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. It asks
- * every output how far the term's producer got. A tail is lost with a leader, so after an election it waits for all of them, unless an
- * operator ends that. Otherwise one that does not answer is left for later.
+ * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. A tail
+ * is lost only with a leader, so it asks nothing unless there was an election after the last commit. It then asks every output how far
+ * the term's producer got, and waits for all of them, unless an operator ends that.
  *
  * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
  * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
@@ -130,7 +131,23 @@ final class TailCheck {
         }
     }
 
-    /** The outputs have all that the journal holds. */
+    /** Whether the first round is over. It is to be asked only before {@link #onPublished}. */
+    boolean hasHeardTheOutputs() {
+        return done;
+    }
+
+    /** Takes some partitions out of the second round. Returns those of them that somebody else must then put through it. */
+    PartitionSet putOff(PartitionSet unpublished) {
+        if (!mayShowALossYet() || context.state().tails().isAccepted(admission.term())) {
+            return PartitionSet.NONE;
+        }
+        PartitionSet later =
+                PartitionSet.of(answered.stream().map(SequenceEnd::partition)).intersect(unpublished);
+        answered.removeIf(end -> later.contains(end.partition()));
+        return later;
+    }
+
+    /** The outputs have all that the journal holds, but for those that have been put off. */
     void onPublished() {
         published = true;
         fenceIfDue();
@@ -198,9 +215,8 @@ final class TailCheck {
     }
 
     /** Logs what is to be watched once the term has ended. */
-    void handOver(List<Receipt> finishers) {
+    void handOver() {
         LoggedTails tails = context.state().tails();
-        finishers.forEach(receipts::add);
         List<Receipt> unwatched = receipts.all().stream()
                 .filter(receipt -> !tails.isWatched(receipt))
                 .toList();

@@ -11,7 +11,6 @@ import dev.tidewater.engine.journal.JournalRecord.Commit;
 import dev.tidewater.engine.journal.LogScan;
 import dev.tidewater.engine.journal.output.ExcessSearches;
 import dev.tidewater.engine.journal.output.OutputRecovery;
-import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
@@ -20,12 +19,10 @@ import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.protocol.OutputDoubt;
-import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -41,7 +38,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 
-/** Ends a term: fence first, then read what counted, then publish what it had not. */
+/**
+ * Ends a term: fence first, then read what counted, then publish what it had not. If that last step makes no headway, the term ends
+ * all the same, and its {@link OutputFinisher} goes on.
+ */
 public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     /** Is given the last checkpoint of each epoch that the term had begun. */
     public interface Sequel {
@@ -57,7 +57,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     public record LastHeard(long commits, boolean isGone) {}
 
     /** What all of a leader's closers share. */
-    record Shared(OutputRecovery.Budget budget, ExcessSearches searches) {}
+    record Shared(OutputRecovery.Budget budget, ExcessSearches searches, UnfinishedTerms unfinished) {}
+
+    /** Each keeps a journal partition to itself, and a worker that keeps dying would add them without end. */
+    private static final int MAX_UNFINISHED_TERMS = 1_024;
 
     private final ControlState state;
     private final Ports ports;
@@ -65,17 +68,17 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Admission admission;
     private final JournalRecord.Fence fence;
     private final Sequel sequel;
-    private final OutputRecovery.Budget budget;
+    private final Shared shared;
+    private final Duration patience;
     private final LastHeard heard;
     private final TailCheck tail;
-    private final Publisher publisher;
+    private final OutputFinisher finisher;
     private final Backoff fencing;
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
     private final List<LateCopy> lateCopies = new ArrayList<>();
     private final ControlLogWriter decisions;
     private RecoveryPoint from;
     private CommitSequence commits;
-    private OutputRecovery finisher;
     private long ownFenceOffset;
     private long lastCommit;
     private int leaderEpoch;
@@ -84,10 +87,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     /** That of the first commit after some that the journal has lost. It is void, and so are all later ones. */
     private Optional<Long> gapOffset = Optional.empty();
 
-    /** The first fence's, from when the outputs are published until the term has ended. */
+    /** The first fence's, from when it is done with the outputs until the term has ended. */
     private Optional<Long> endOffset = Optional.empty();
 
-    private int resumptionsTaken;
+    private boolean isDoneWithOutputs;
     private Optional<String> readProblem = Optional.empty();
 
     private TermCloser(
@@ -102,21 +105,16 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         this.decisions = context.decisions();
         this.from = from;
         this.heard = heard;
-        this.budget = shared.budget();
+        this.shared = shared;
+        this.patience = context.settings().tickInterval();
         this.tail = new TailCheck(context, admission, shared.searches(), this::endIfReady);
         this.journal = context.journal(admission.journal());
         this.admission = admission;
         this.fence = new JournalRecord.Fence(admission.term());
         this.sequel = sequel;
         this.commits = new CommitSequence(admission.term(), from.commit(), ports.witness());
-        this.publisher =
-                Publisher.ofFencedTerm(ports, journal, admission.producerId(), context.decisions()::whenConfirmed);
-        this.finisher = new OutputRecovery(ports, journal, admission.term(), from, publisher, budget);
+        this.finisher = new OutputFinisher(context, admission, from, shared.budget(), shared.searches());
         this.fencing = new Backoff(ports.loop());
-        context.state().layout().inputs().stream()
-                .map(JobTopology.Input::topic)
-                .filter(topic -> context.topics().useOf(topic) == TopicUse.EXTERNAL)
-                .forEach(publisher::markAsInput);
     }
 
     static TermCloser close(
@@ -137,7 +135,6 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 .map(why -> "cannot write a fence to " + journal + ": " + why)
                 .or(() -> readProblem)
                 .map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(journal, why))
-                .or(publisher::problem)
                 .or(finisher::problem)
                 .or(this::uncheckedTail)
                 .or(this::lostCheckpoint);
@@ -165,7 +162,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (fencing.problem().isPresent() || readProblem.isPresent()) {
             return Optional.of(journal);
         }
-        return publisher.stuckOutputs(atLeast).stream().findFirst().or(tail::findAwaited);
+        return finisher.findAwaited(atLeast).or(tail::findAwaited);
     }
 
     boolean awaitsAnOutput() {
@@ -180,23 +177,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         tail.onDisconnect(peer);
     }
 
-    long heldBytes() {
-        return finisher.heldBytes();
-    }
-
-    /** @param durable all of the term's resumptions so far */
-    void resume(List<Resumption> durable) {
-        for (; resumptionsTaken < durable.size(); resumptionsTaken++) {
-            publisher.resume(durable.get(resumptionsTaken));
-        }
-    }
-
-    boolean hasTaken(List<Resumption> resumptions) {
-        return resumptionsTaken == resumptions.size();
-    }
-
-    List<OutputDoubt> doubts() {
-        return publisher.doubts();
+    OutputFinisher finisher() {
+        return finisher;
     }
 
     private void appendFence() {
@@ -243,7 +225,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         from = point;
         gapOffset = Optional.empty();
         commits = new CommitSequence(admission.term(), point.commit(), ports.witness());
-        finisher = new OutputRecovery(ports, journal, admission.term(), point, publisher, budget);
+        finisher.startAgainFrom(point);
         LogScan.start(ports, journal, JournalRecord.FORMAT, point.seekOffset(), this);
     }
 
@@ -252,16 +234,67 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (endOffset.isPresent() && tail.letsTheTermEnd() && findLostRange().isEmpty()) {
             long offset = endOffset.get();
             endOffset = Optional.empty();
-            tail.handOver(publisher.receipts().all());
-            handOverLateCopies();
+            tail.handOver();
+            if (!lateCopies.isEmpty()) {
+                decisions.decide(new ControlEvent.CopiesAwaited(List.copyOf(lateCopies)));
+            }
+            // The replacement of a lost journal may have ended the term.
+            if (!state.hasEnded(admission.term()) && finisher.logWhatIsLeft()) {
+                shared.unfinished().add(admission.term(), finisher);
+            }
             sequel.onClosed(checkpoints.values(), offset);
         }
     }
 
-    private void handOverLateCopies() {
-        lateCopies.addAll(publisher.copies().copies());
-        if (!lateCopies.isEmpty()) {
-            decisions.decide(new ControlEvent.CopiesAwaited(List.copyOf(lateCopies)));
+    private void finishOutputs(long fenceOffset) {
+        finisher.begin(gapOffset.orElse(fenceOffset), fenceOffset == ownFenceOffset && gapOffset.isEmpty(), () -> {
+            finisher.logProgress();
+            onDoneWithOutputs(fenceOffset);
+        });
+        if (!isDoneWithOutputs) {
+            closeReleased();
+            leaveOutputsIfStalled(fenceOffset, finisher.unpublished());
+        }
+    }
+
+    /** Their successors hold everything back until they are logged, and this term's later results may be waiting for those successors. */
+    private void closeReleased() {
+        for (Checkpoint closing : checkpoints.values()) {
+            if (finisher.isReleased(closing.epoch()) && state.isOpen(closing.epoch())) {
+                finisher.logPending(state.tenure(closing.epoch()));
+                decisions.decide(new ControlEvent.Closed(closing));
+            }
+        }
+    }
+
+    private void leaveOutputsIfStalled(long fenceOffset, PartitionSet before) {
+        ports.loop().schedule(patience, () -> {
+            if (isDoneWithOutputs || state.hasEnded(admission.term())) {
+                return;
+            }
+            PartitionSet left = finisher.unpublished();
+            if (left.equals(before) && mayLeaveOutputs()) {
+                finisher.checkTailLater(tail.putOff(left));
+                onDoneWithOutputs(fenceOffset);
+            } else {
+                leaveOutputsIfStalled(fenceOffset, left);
+            }
+        });
+    }
+
+    private boolean mayLeaveOutputs() {
+        return state.layout().has(Feature.INHERITED_OUTPUTS)
+                && tail.hasHeardTheOutputs()
+                && !shared.budget().isExhausted()
+                && shared.unfinished().finishers().size() < MAX_UNFINISHED_TERMS;
+    }
+
+    private void onDoneWithOutputs(long fenceOffset) {
+        if (!isDoneWithOutputs) {
+            isDoneWithOutputs = true;
+            endOffset = Optional.of(fenceOffset);
+            tail.onPublished();
+            endIfReady();
         }
     }
 
@@ -302,14 +335,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             tail.onCommitsMissing();
         }
         tail.start(countElections(), heard.isGone(), new LastBatches.Fences(offset, ownFenceOffset));
-        finisher.finish(gapOffset.orElse(offset), offset == ownFenceOffset && gapOffset.isEmpty(), () -> {
-            endOffset = Optional.of(offset);
-            tail.onPublished();
-            endIfReady();
-        });
-        if (publisher.backlogBytes() > 0) {
-            ports.witness().saw(CoverageMark.OUTPUTS_FINISHED_FOR_DEAD_TERM);
-        }
+        finishOutputs(offset);
         return false;
     }
 

@@ -10,6 +10,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -17,10 +18,12 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Feeds the scaling policies with what workers report, and turns their advice into plans. */
@@ -84,9 +87,18 @@ final class Autoscaler {
             return;
         }
         // A new leader would take those that it has not heard yet for missing.
-        if (!candidates.hasHeardFromAll() || isAnyCommitStuck() || followSchedule() || followLoad()) {
+        if (!candidates.hasHeardFromAll() || wouldMovesStall() || followSchedule()) {
             return;
         }
+        // More workers would not help a sick broker.
+        if (areMost(this::waitsForKafka) || followLoad()) {
+            return;
+        }
+        // A plan would take a worker that cannot commit for an idle one, and give it more.
+        if (candidates.active().stream().anyMatch(this::cannotCommit)) {
+            return;
+        }
+        rates.keySet().removeIf(this::waitsForKafka);
         long total = rates.values().stream().mapToLong(Long::longValue).sum();
         boolean telling = isSettled() && arrivals.backlog() <= SECONDS_OF_A_BACKLOG * total;
         if (scaling.spreadHotRanges() && telling && hotSpots.isDue(context.nanos(), rates)) {
@@ -157,7 +169,7 @@ final class Autoscaler {
         return true;
     }
 
-    /** Spares that are still cold are left for later. */
+    /** Spares that are still cold are left for later. A shrink releases first those that cannot commit, rather than give them more. */
     private void resize(String cause, int wanted) {
         long sizedMillis = state.plan().sizedMillis();
         plans.enactWhenIntroduced(() -> {
@@ -165,7 +177,7 @@ final class Autoscaler {
                             candidates.staying(),
                             candidates.idle(Role.LEAVING, Readiness.WARM),
                             candidates.idle(Role.SPARE, Readiness.WARM))
-                    .flatMap(terms -> candidates.byId(terms).stream())
+                    .flatMap(terms -> candidates.byId(terms).stream().sorted(Comparator.comparing(this::cannotCommit)))
                     .limit(wanted)
                     .toList();
             boolean overruled = state.plan().sizedMillis() != sizedMillis;
@@ -179,13 +191,31 @@ final class Autoscaler {
         return scaling.schedule().map(schedule -> schedule.latest(wallMillis()));
     }
 
-    /** More workers would not help a sick broker, and a range whose release is stuck behind it stands still. */
-    private boolean isAnyCommitStuck() {
+    /** Before a job can inherit outputs, a range whose release waits behind a stuck one stands still, though it had been getting on. */
+    private boolean wouldMovesStall() {
+        return areMost(this::cannotCommit)
+                || (!state.layout().has(Feature.INHERITED_OUTPUTS)
+                        && candidates.active().stream().anyMatch(this::waitsForKafka));
+    }
+
+    private boolean areMost(Predicate<Term> stuck) {
+        List<Term> active = candidates.active();
+        return 2 * active.stream().filter(stuck).count() > active.size();
+    }
+
+    private boolean cannotCommit(Term term) {
         long limitMillis = context.settings().failureTimeout().toMillis() / 2;
-        return candidates.active().stream()
-                .flatMap(term -> roster.reportOf(term).stream())
-                .anyMatch(report -> report.stalledMillis() > limitMillis
-                        || !report.stuckOutputs().isEmpty());
+        return roster.reportOf(term)
+                .filter(report -> report.stalledMillis() > limitMillis
+                        && report.stuckOutputs().isEmpty())
+                .isPresent();
+    }
+
+    private boolean waitsForKafka(Term term) {
+        return cannotCommit(term)
+                || roster.reportOf(term)
+                        .filter(report -> !report.stuckOutputs().isEmpty())
+                        .isPresent();
     }
 
     private boolean isSettled() {

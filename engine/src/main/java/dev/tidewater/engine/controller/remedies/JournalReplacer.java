@@ -5,13 +5,18 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.ClosingTerms;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.UnpublishableOutputs;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.JournalWatch;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
@@ -20,6 +25,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,15 +41,24 @@ public final class JournalReplacer {
     private final LeaderContext context;
     private final ControlState state;
     private final JournalWatch watch;
+    private final HeartbeatTracker heartbeats;
+    private final UnpublishableOutputs unpublishable;
     private final SavepointTaker savepoints;
     private final Consumer<Member> endTerm;
 
     /** @param endTerm logs the end of a term that has no open epoch */
     public JournalReplacer(
-            LeaderContext context, JournalWatch watch, SavepointTaker savepoints, Consumer<Member> endTerm) {
+            LeaderContext context,
+            JournalWatch watch,
+            HeartbeatTracker heartbeats,
+            ClosingTerms closingTerms,
+            SavepointTaker savepoints,
+            Consumer<Member> endTerm) {
         this.context = context;
         this.state = context.state();
         this.watch = watch;
+        this.heartbeats = heartbeats;
+        this.unpublishable = new UnpublishableOutputs(context, closingTerms);
         this.savepoints = savepoints;
         this.endTerm = endTerm;
     }
@@ -54,12 +69,19 @@ public final class JournalReplacer {
     }
 
     public List<Problem> problems() {
-        return isUnderWay()
-                ? List.of(KafkaProblem.JOURNAL_REPLACING.of(
-                        context.topics().journal(),
-                        "the job's lost journal is being replaced; do not stop any worker. "
-                                + obstacle().orElse("")))
-                : watch.problems();
+        String topic = context.topics().journal();
+        if (isUnderWay()) {
+            return List.of(KafkaProblem.JOURNAL_REPLACING.of(
+                    topic,
+                    "the job's lost journal is being replaced; do not stop any worker. "
+                            + obstacle().orElse("")));
+        }
+        Optional<Problem> lostOutputs = watch.loss()
+                .flatMap(_ -> describeLostOutputs())
+                .map(loss -> OutputProblem.RESULTS_UNPUBLISHABLE
+                        .of(topic, loss)
+                        .withRemedy("tidewater replace-journal --go-back"));
+        return Stream.concat(watch.problems().stream(), lostOutputs.stream()).toList();
     }
 
     Assessment assess(Remedy.ReplaceJournal remedy) {
@@ -114,14 +136,36 @@ public final class JournalReplacer {
                 .map(it -> "\n  " + it.range() + " goes on at offset " + it.offset() + " of "
                         + state.layout().locate(it.range().partition()) + ".")
                 .collect(Collectors.joining());
-        return new Assessment.Possible(
-                "The ranges of " + owners
+        List<Term> lostOutputs = lostOutputs();
+        String loss = lostOutputs.isEmpty()
+                ? ""
+                : "The job goes on without " + unpublishable.describe(lostOutputs) + ", which stay lost.\n";
+        String goingBack = fallbacks.isEmpty()
+                ? ""
+                : "The ranges of " + owners
                         + " go back to their last snapshots, so be sure that those processes have stopped." + places
                         + (fallbacks.size() > MAX_LISTED ? "\n  And " + (fallbacks.size() - MAX_LISTED) + " more." : "")
                         + "\nWhatever they had processed since is processed again. Its results are published twice, and a later stage"
                         + " counts them twice. One that goes by event time blocks on those that are late by now, until"
-                        + " 'tidewater skip-record --all-late'. The other workers save all their state to the store and join again.",
-                () -> fallbacks.forEach(it -> context.decisions().decide(new ControlEvent.Closed(it))));
+                        + " 'tidewater skip-record --all-late'. ";
+        return new Assessment.Possible(
+                loss + goingBack + "The other workers save all their state to the store and join again.", () -> {
+                    fallbacks.forEach(it -> context.decisions().decide(new ControlEvent.Closed(it)));
+                    lostOutputs.forEach(unpublishable::giveUp);
+                });
+    }
+
+    private List<Term> lostOutputs() {
+        return unpublishable.inALostJournal(heartbeats::isResponsive);
+    }
+
+    private Optional<String> describeLostOutputs() {
+        return Optional.of(lostOutputs())
+                .filter(terms -> !terms.isEmpty())
+                .map(
+                        terms -> unpublishable.describe(terms)
+                                + " were only in the lost journal. To go on without them, run"
+                                + " 'tidewater replace-journal --go-back' on a new journal topic. Only a job that starts from a savepoint can write them again");
     }
 
     /** A worker may stop while the journal is being replaced, and the order to go back then takes the place of the first. */
@@ -170,6 +214,9 @@ public final class JournalReplacer {
                         .map(what -> "But " + what)
                         .orElse("It waits for range " + tenure.range()
                                 + " to be saved to the store. If that lasts, start a new job from a savepoint"))
+                .or(() -> describeLostOutputs().map(what -> "But " + what))
+                .or(() -> Optional.of("It waits until the results of earlier moves and failovers are published")
+                        .filter(_ -> !state.outputs().isEmpty()))
                 .or(() -> state.savingUnderWay()
                         .map(saving -> "It waits for savepoint " + saving.id() + "; if that is stuck, delete it"));
     }
@@ -177,7 +224,8 @@ public final class JournalReplacer {
     private Optional<String> describeLostState() {
         return watch.findLostOwner()
                 .map(JournalReplacer::lostOwner)
-                .or(() -> watch.describeLeftInTheJournal().map(what -> "the " + what));
+                .or(() -> watch.describeLeftInTheJournal().map(what -> "the " + what))
+                .or(this::describeLostOutputs);
     }
 
     private static String lostOwner(Member member) {

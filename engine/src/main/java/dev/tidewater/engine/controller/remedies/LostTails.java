@@ -4,6 +4,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.LoggedTails;
 import dev.tidewater.engine.controller.membership.ClosingTerms;
+import dev.tidewater.engine.controller.membership.UnpublishableOutputs;
 import dev.tidewater.engine.journal.output.EndSearch;
 import dev.tidewater.engine.journal.output.ExcessSearches;
 import dev.tidewater.engine.journal.output.StampLifetimes;
@@ -40,6 +41,7 @@ public final class LostTails implements TruncationMonitor.Holder {
 
     private final LeaderContext context;
     private final ClosingTerms closingTerms;
+    private final UnpublishableOutputs unpublishable;
     private final EarlierReceipts earlier;
     private final ExcessSearches searches;
     private final StampLifetimes lifetimes;
@@ -59,6 +61,7 @@ public final class LostTails implements TruncationMonitor.Holder {
     public LostTails(LeaderContext context, ClosingTerms closingTerms, EarlierReceipts earlier) {
         this.context = context;
         this.closingTerms = closingTerms;
+        this.unpublishable = new UnpublishableOutputs(context, closingTerms);
         this.earlier = earlier;
         this.searches = new ExcessSearches(context.ports());
         this.lifetimes = new StampLifetimes(context.ports().log());
@@ -109,20 +112,38 @@ public final class LostTails implements TruncationMonitor.Holder {
                                         + ". It goes on by itself once that answers."
                                         + " To risk a loss of results that is not reported instead, run " + COMMAND)
                         .withRemedy(Problem.ACCEPT_LOSS));
-        return Stream.concat(wait, describeLosses().stream()).toList();
+        Stream<Problem> unpublished = describeUnpublishable().stream()
+                .map(loss -> loss + ". Later results wait behind them. To go on without them, run " + COMMAND)
+                .map(text -> OutputProblem.RESULTS_UNPUBLISHABLE
+                        .of(context.topics().journal(), text)
+                        .withRemedy(Problem.ACCEPT_LOSS));
+        return Stream.of(wait, describeLosses().stream(), unpublished)
+                .flatMap(each -> each)
+                .toList();
+    }
+
+    private Optional<String> describeUnpublishable() {
+        return Optional.of(unpublishable.inDamagedJournals())
+                .filter(terms -> !terms.isEmpty())
+                .map(terms -> "the journal has lost " + unpublishable.describe(terms));
+    }
+
+    private String wayOnAfter(LoggedTails.LostCommits loss) {
+        if (context.state().outputs().findUnfinished(loss.term()).isPresent()) {
+            return ". Its ranges' next owners hold back some results, which may repeat those. To go on all the same, run "
+                    + COMMAND;
+        }
+        return context.state().hasEnded(loss.term())
+                ? ". Those results have been published again. To clear this, run " + COMMAND
+                : ". Its ranges are down, since their next owners would publish those results again."
+                        + " To go on all the same, run " + COMMAND;
     }
 
     private List<Problem> describeLosses() {
         return Stream.concat(
                         tails().lostCommits().stream()
                                 .map(loss -> KafkaProblem.JOURNAL_TAIL_LOST.of(
-                                        loss.worker(),
-                                        describe(loss)
-                                                + (context.state().hasEnded(loss.term())
-                                                        ? ". Those results have been published again. To clear this, run "
-                                                                + COMMAND
-                                                        : ". Its ranges are down, since their next owners would publish those results again."
-                                                                + " To go on all the same, run " + COMMAND))),
+                                        loss.worker(), describe(loss) + wayOnAfter(loss))),
                         describeOutputs().stream()
                                 .map(loss -> OutputProblem.OUTPUT_TAIL_LOST.of(
                                         tails().lostOutputs().getFirst().partition(),
@@ -143,6 +164,8 @@ public final class LostTails implements TruncationMonitor.Holder {
                                         + " Their results are published twice, and a later stage counts them twice."
                                         + " One that goes by event time blocks on those that are late by now, until 'tidewater skip-record --all-late'."));
         describeOutputs().ifPresent(loss -> losses.add("The " + loss + ". They stay lost."));
+        List<Term> damaged = unpublishable.inDamagedJournals();
+        describeUnpublishable().ifPresent(loss -> losses.add("Since " + loss + ", the job goes on without them."));
         List<Term> inDoubt = closingTerms.awaitingOutputs();
         inDoubt.forEach(
                 term -> losses.add(
@@ -157,6 +180,7 @@ public final class LostTails implements TruncationMonitor.Holder {
                 ? new Assessment.Refused("no output or journal is known to have lost its tail; see 'tidewater status'")
                 : new Assessment.Possible(String.join("\n", losses) + "\nAll state is kept.", () -> {
                     context.decisions().decide(new ControlEvent.LossesAccepted(inDoubt));
+                    damaged.forEach(unpublishable::giveUp);
                     if (endsTheWait) {
                         earlier.end();
                     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.membership.ClosingTerms;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
 import dev.tidewater.engine.protocol.Remedy;
@@ -19,16 +20,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Handles {@link Remedy.ResumeOutput}, by logging a {@link Resumption} for each doubt that is reported just then. The leader
- * fences a term that has one, so a finisher carries it out, and it ends with the term. A lost journal takes no fence,
+ * fences a term that has one, so a finisher carries it out, and it ends with that finisher. A lost journal takes no fence,
  * so while it is being replaced the term carries it out itself.
  */
 final class OutputResumer {
     private static final int MAX_LISTED = 20;
 
-    private record Blocked(Member member, OutputDoubt doubt) {}
+    private record Blocked(Admission publisher, OutputDoubt doubt) {}
 
     private final LeaderContext context;
     private final HeartbeatTracker roster;
@@ -56,7 +58,7 @@ final class OutputResumer {
         Optional<String> refusal = refusal(remedy, blocked);
         Optional<Term> lackingId = blocked.stream()
                 .filter(it -> it.doubt().needsNewProducerId())
-                .map(it -> it.member().term())
+                .map(it -> it.publisher().term())
                 .filter(term -> !newIds.containsKey(term))
                 .findFirst();
         if (refusal.isPresent()) {
@@ -79,8 +81,12 @@ final class OutputResumer {
     }
 
     private List<Blocked> find(Remedy.ResumeOutput remedy) {
-        return context.state().members().stream()
-                .flatMap(member -> doubtsOf(member).stream().map(doubt -> new Blocked(member, doubt)))
+        Stream<Blocked> open = context.state().members().stream()
+                .flatMap(member -> doubtsOf(member).stream().map(doubt -> new Blocked(member.admission(), doubt)));
+        Stream<Blocked> ended = context.state().outputs().unfinished().stream()
+                .flatMap(left -> closingTerms.doubtsOf(left.term(), left.resumptions()).stream()
+                        .map(doubt -> new Blocked(left.admission(), doubt)));
+        return Stream.concat(open, ended)
                 .filter(it -> remedy.covers(it.doubt().partition()))
                 .toList();
     }
@@ -89,7 +95,7 @@ final class OutputResumer {
         boolean ownerPublishes =
                 member.resumptions().isEmpty() || (journalReplacer.isUnderWay() && roster.isUpToDate(member.term()));
         if (!roster.isResponsive(member.term()) || !ownerPublishes) {
-            return closingTerms.doubtsOf(member);
+            return closingTerms.doubtsOf(member.term(), member.resumptions());
         }
         return roster.reportOf(member.term()).map(Report::outputDoubts).orElse(List.of());
     }
@@ -120,7 +126,8 @@ final class OutputResumer {
         blocked.stream()
                 .limit(MAX_LISTED)
                 .forEach(it -> text.append("\n  " + it.doubt().partition() + ", "
-                        + count(it.doubt().records()) + " from " + it.member().id() + ": "
+                        + count(it.doubt().records()) + " from "
+                        + it.publisher().info().id() + ": "
                         + it.doubt().detail() + "."));
         if (blocked.size() > MAX_LISTED) {
             text.append("\n  And ").append(blocked.size() - MAX_LISTED).append(" more like these.");
@@ -130,9 +137,9 @@ final class OutputResumer {
             text.append("The records that Kafka acknowledged and then lost stay lost. ");
         }
         String restarted = blocked.stream()
-                .map(Blocked::member)
-                .filter(member -> roster.isAlive(member.term()))
-                .map(Member::id)
+                .map(Blocked::publisher)
+                .filter(admission -> roster.isAlive(admission.term()))
+                .map(admission -> admission.info().id())
                 .distinct()
                 .collect(Collectors.joining(", "));
         if (!restarted.isEmpty()) {
@@ -148,7 +155,7 @@ final class OutputResumer {
 
     private void decide(Remedy.ResumeOutput remedy, Blocked blocked, Map<Term, Long> newIds) {
         OutputDoubt doubt = blocked.doubt();
-        Term term = blocked.member().term();
+        Term term = blocked.publisher().term();
         long producerId = doubt.needsNewProducerId() ? Objects.requireNonNull(newIds.get(term)) : doubt.producerId();
         long nextSequence = doubt.firstSequence() + (remedy.skip() ? doubt.records() : 0);
         context.decisions()

@@ -19,6 +19,10 @@ public final class OutputBuffer {
         this.partition = new Partition(topic.name(), partition);
     }
 
+    public Partition partition() {
+        return partition;
+    }
+
     public boolean isEmpty() {
         return count == 0;
     }

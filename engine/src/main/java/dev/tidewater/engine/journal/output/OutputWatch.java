@@ -16,13 +16,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Keeps a term's {@link OutputTopic}s up to date. The term processes nothing until it has heard about each once, since a
- * commit must hold only records that their topics take, and a floor for each batch. It goes on without the floor of a partition
- * that is offline, until it has a record for it. An old floor is still true, so later
+ * commit must hold only records that their topics take. It can go on without the floor of a partition, but sends nothing there.
+ * An old floor is still true, so later
  * rounds only keep searches short and ahead of retention. Nor does it process while a topic is known not to be
  * {@linkplain dev.tidewater.engine.port.Log#guardOutput guarded} against late batches.
  */
@@ -36,6 +37,9 @@ public final class OutputWatch {
     private final Ports ports;
     private final Map<String, OutputTopic> topics = new LinkedHashMap<>();
     private final Map<String, Backoff> unheard = new LinkedHashMap<>();
+    /** Those of them of which more than floors is missing. */
+    private final Set<String> undescribed = new HashSet<>();
+
     private final Map<String, String> unguarded = new LinkedHashMap<>();
     private final Map<Partition, String> floorless = new LinkedHashMap<>();
     private final Set<String> askingForLimit = new HashSet<>();
@@ -67,19 +71,35 @@ public final class OutputWatch {
         return copies;
     }
 
-    public boolean isReady() {
-        return unheard.isEmpty() && unguarded.isEmpty();
+    /** @param awaitsFloors whether the term has to have asked for every floor before it processes */
+    public boolean isReady(boolean awaitsFloors) {
+        return (awaitsFloors ? unheard.isEmpty() : undescribed.isEmpty()) && unguarded.isEmpty();
     }
 
-    /** @param needsAFloor whether a commit waits for the end of some partition */
-    public Stream<Problem> problems(boolean needsAFloor) {
+    public Optional<Position> floorOf(Partition partition) {
+        OutputTopic topic = topic(partition.topic());
+        return Optional.of(topic.floorOf(partition.index())).filter(_ -> topic.hasFloor(partition.index()));
+    }
+
+    /** Asks for one partition's floor by itself, since an offline partition holds up the answer for its whole topic. */
+    public void askForFloor(Partition partition, Runnable onLearnt) {
+        learnFloor(topic(partition.topic()), partition, new Backoff(ports.loop()), onLearnt);
+    }
+
+    /**
+     * @param awaitsFloors as for {@link #isReady}
+     * @param needsAFloor whether records wait for the end of a partition
+     */
+    public Stream<Problem> problems(boolean awaitsFloors, Predicate<Partition> needsAFloor) {
         Stream<Problem> floors = floorless.entrySet().stream()
-                .filter(_ -> needsAFloor)
+                .filter(each -> needsAFloor.test(each.getKey()))
                 .limit(1)
                 .map(each -> OutputProblem.OUTPUT_UNAVAILABLE.of(
                         each.getKey(),
-                        "cannot commit until Kafka describes " + each.getKey() + ": " + each.getValue()));
+                        (awaitsFloors ? "cannot commit" : "holds back results") + " until Kafka describes "
+                                + each.getKey() + ": " + each.getValue()));
         Stream<Problem> topics = unheard.entrySet().stream()
+                .filter(topic -> awaitsFloors || undescribed.contains(topic.getKey()))
                 .flatMap(topic -> topic.getValue().problem().stream()
                         .map(why -> OutputProblem.OUTPUT_UNAVAILABLE.of(
                                 topic.getKey(),
@@ -123,10 +143,13 @@ public final class OutputWatch {
     private void learnAbout(OutputTopic topic, Duration interval, Runnable onLearnt) {
         Backoff backoff = new Backoff(ports.loop());
         unheard.put(topic.name(), backoff);
+        undescribed.add(topic.name());
         backoff.<Integer>persist(
                 then -> askForLimit(topic, then),
                 _ -> backoff.<Optional<String>>persist(then -> guard(topic, then), _ -> {
                     guardLater(topic, interval, onLearnt);
+                    undescribed.remove(topic.name());
+                    onLearnt.run();
                     learnFloors(topic, backoff, onLearnt, () -> {
                         unheard.remove(topic.name());
                         onLearnt.run();

@@ -4,7 +4,9 @@ import dev.tidewater.engine.journal.JournalRecord.Commit;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
@@ -13,15 +15,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Publishes the outputs of one term's counted commits. Several may be at it for the same term, such as a zombie and its
  * finisher: they send the same records under the same sequence numbers, and the broker takes each number once.
  */
 public final class Publisher {
-    private static final int MOST_STUCK_OUTPUTS = 16;
+    private static final int MAX_STUCK_OUTPUTS = 16;
+
+    /** A batch for a commit to carry again, and the commit that it began in. */
+    public record Carried(long origin, OutputBatch batch) {}
 
     /** A commit with batches left, and the commits after it that wait only for those. */
     private static final class Unpublished {
@@ -42,13 +50,15 @@ public final class Publisher {
     private final Stamps stamps = new Stamps();
     private final FenceCheck fenceCheck;
     private final Runnable onProgress;
-    private final Map<Partition, PartitionPublisher> queues = new LinkedHashMap<>();
+    private final Map<Partition, PartitionQueue> queues = new LinkedHashMap<>();
     private final NavigableMap<Long, Unpublished> unpublished = new TreeMap<>();
     private Optional<AbsenceProof> unfenced = Optional.empty();
     private boolean journalIsWaived;
     private long publishedThrough;
     private long backlogBytes;
     private long backlogBatches;
+    private long backlogRecords;
+    private ToLongFunction<Partition> firstHeldCommit = _ -> Long.MAX_VALUE;
 
     private Publisher(
             Ports ports,
@@ -89,7 +99,7 @@ public final class Publisher {
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
     public void wasUnfencedAt(AbsenceProof evidence) {
         unfenced = journalIsWaived ? unfenced : Optional.of(evidence.confirmed(ports));
-        queues.values().forEach(PartitionPublisher::onCommitCounted);
+        queues.values().forEach(queue -> queue.publisher().onCommitCounted());
     }
 
     /** Commits count without being written from now on, so they no longer show that no finisher has been at work. */
@@ -103,12 +113,7 @@ public final class Publisher {
         Unpublished entry = new Unpublished(number, commit.outputs().size());
         unpublished.put(number, entry);
         for (OutputBatch batch : commit.outputs()) {
-            int bytes = batch.records().length;
-            backlogBytes += bytes;
-            backlogBatches++;
-            queueOf(batch.partition()).add(batch, () -> {
-                backlogBytes -= bytes;
-                backlogBatches--;
+            add(number, batch, () -> {
                 if (--entry.batchesLeft == 0) {
                     onFinished(number, entry);
                 }
@@ -119,25 +124,77 @@ public final class Publisher {
         }
     }
 
-    /** Says, before any commit is added, where a partition's records will end. A doubt then covers those still to come. */
-    void expectThrough(Partition partition, long endSequence) {
-        queueOf(partition).expectThrough(endSequence);
+    /** Adds a batch that {@link #whenPublished} knows nothing of. Each partition's must come in order. */
+    void add(long commit, OutputBatch batch, Runnable onPublished) {
+        count(batch, 1);
+        PartitionQueue queue = queueOf(batch.partition());
+        queue.add(commit, batch, () -> {
+            count(batch, -1);
+            onPublished.run();
+        });
+        queue.passBefore(firstHeldCommit.applyAsLong(batch.partition()));
     }
 
-    /** One batch for each partition, with all its records that are not known to be published. */
-    public List<OutputBatch> unpublishedOutputs() {
+    /** From now on it sends a partition nothing of the commit that this function gives, or of a later one. */
+    public void holdFrom(ToLongFunction<Partition> commit) {
+        firstHeldCommit = commit;
+    }
+
+    /** Says that the function of {@link #holdFrom} may give later commits. */
+    public void onHoldsNarrowed() {
+        queues.forEach((partition, queue) -> {
+            if (queue.holdsAny()) {
+                queue.passBefore(firstHeldCommit.applyAsLong(partition));
+            }
+        });
+    }
+
+    /** Gives a floor to a partition's batches, all of which must have been held. */
+    public void setFloor(Partition partition, Position floor) {
+        queueOf(partition).setFloor(floor);
+    }
+
+    /** Says, before any commit is added, where a partition's records will end. A doubt then covers those still to come. */
+    void expectThrough(Partition partition, long endSequence) {
+        queueOf(partition).publisher().expectThrough(endSequence);
+    }
+
+    /**
+     * All records that are not known to be published, mostly in one batch for each partition.
+     *
+     * @param holdStarts the commits at which holds begin
+     */
+    public List<Carried> unpublishedOutputs(NavigableSet<Long> holdStarts) {
         return queues.values().stream()
-                .flatMap(queue -> queue.unpublished().stream())
+                .flatMap(queue -> queue.joined(holdStarts).stream())
                 .toList();
+    }
+
+    /** The partitions that may lack outputs of the commits before one. */
+    public PartitionSet unpublishedBefore(long commit) {
+        return PartitionSet.of(publishersBefore(commit).map(PartitionPublisher::partition));
+    }
+
+    /** The longest that any of those has taken nothing that it was sent. */
+    public long stuckNanosBefore(long commit) {
+        long now = ports.loop().nanos();
+        return publishersBefore(commit)
+                .mapToLong(each -> each.stuckNanos(now))
+                .max()
+                .orElse(0);
     }
 
     long backlogBatches() {
         return backlogBatches;
     }
 
+    public long backlogRecords() {
+        return backlogRecords;
+    }
+
     /** Only a term whose journal takes no more commits is resumed. Give them in the order in which they were logged. */
     public void resume(Resumption resumption) {
-        queueOf(resumption.partition()).resume(resumption);
+        queueOf(resumption.partition()).publisher().resume(resumption);
     }
 
     /** Runs an action once the outputs of all commits added so far are in their topics. */
@@ -165,34 +222,38 @@ public final class Publisher {
         return backlogBytes;
     }
 
+    public long backlogBytes(Partition partition) {
+        PartitionQueue queue = queues.get(partition);
+        return queue == null ? 0 : queue.bytes();
+    }
+
     public Optional<Problem> problem() {
         return time.problem()
-                .or(() -> queues.values().stream()
-                        .flatMap(queue -> queue.problem().stream())
-                        .findFirst());
+                .or(() ->
+                        publishers().flatMap(queue -> queue.problem().stream()).findFirst());
     }
 
     public List<OutputDoubt> doubts() {
-        return queues.values().stream().flatMap(queue -> queue.doubt().stream()).toList();
+        return publishers().flatMap(queue -> queue.doubt().stream()).toList();
     }
 
     /** The partitions that have taken nothing for this long, or a few of them. */
     public List<Partition> stuckOutputs(Duration atLeast) {
         long now = ports.loop().nanos();
-        return queues.values().stream()
+        return publishers()
                 .filter(queue -> queue.stuckNanos(now) > atLeast.toNanos())
-                .limit(MOST_STUCK_OUTPUTS)
+                .limit(MAX_STUCK_OUTPUTS)
                 .map(PartitionPublisher::partition)
                 .toList();
     }
 
     public boolean isAnyOutputRefused() {
-        return queues.values().stream().anyMatch(PartitionPublisher::isRefused);
+        return publishers().anyMatch(PartitionPublisher::isRefused);
     }
 
     /** For a commit of the term itself. */
     public List<Partition> silentOutputs() {
-        return queues.values().stream()
+        return publishers()
                 .filter(PartitionPublisher::isSilent)
                 .map(PartitionPublisher::partition)
                 .toList();
@@ -200,14 +261,30 @@ public final class Publisher {
 
     /** Says, after the last commit has been added or expected, that no batch of an earlier publisher can still reach a partition. */
     public void onOthersSilent(Partition partition) {
-        queueOf(partition).onOthersSilent();
+        queueOf(partition).publisher().onOthersSilent();
     }
 
-    private PartitionPublisher queueOf(Partition partition) {
+    private Stream<PartitionPublisher> publishers() {
+        return queues.values().stream().map(PartitionQueue::publisher);
+    }
+
+    private Stream<PartitionPublisher> publishersBefore(long commit) {
+        return queues.values().stream()
+                .filter(queue -> queue.hasAnyBefore(commit))
+                .map(PartitionQueue::publisher);
+    }
+
+    private PartitionQueue queueOf(Partition partition) {
         return queues.computeIfAbsent(
                 partition,
-                _ -> new PartitionPublisher(
-                        ports, partition, producerId, watch, time, stamps, fenceCheck, () -> unfenced));
+                _ -> new PartitionQueue(new PartitionPublisher(
+                        ports, partition, producerId, watch, time, stamps, fenceCheck, () -> unfenced)));
+    }
+
+    private void count(OutputBatch batch, long sign) {
+        backlogBytes += sign * batch.records().length;
+        backlogRecords += sign * batch.count();
+        backlogBatches += sign;
     }
 
     private void onFinished(long commit, Unpublished done) {

@@ -9,5 +9,7 @@ public enum OutputProblem implements ProblemCode {
     OUTPUT_TAIL_LOST,
     OUTPUT_UNAVAILABLE,
     OUTPUT_UNGUARDED,
+    RESULTS_HELD_BACK,
     RESULTS_REPEATED,
+    RESULTS_UNPUBLISHABLE,
 }

@@ -10,6 +10,7 @@ import dev.tidewater.engine.journal.output.OutputBuffer;
 import dev.tidewater.engine.journal.output.OutputTopic;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.worker.cache.CachedKey;
@@ -22,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,8 @@ public final class CommitDraft {
     /** Those of them to which an event of this commit has written under another key than its own. */
     private final BitSet sharedKeyTopics = new BitSet();
 
+    private @Nullable Consumer<Partition> onWrite;
+    private Predicate<Partition> isFull = _ -> false;
     private long number = 1;
     private long reservedBytes;
     private long bytes;
@@ -127,7 +132,12 @@ public final class CommitDraft {
 
     /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
     public boolean mayPutOffEncoding(CachedKey key) {
-        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MOST_RESERVED_BYTES;
+        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MOST_RESERVED_BYTES && onWrite == null;
+    }
+
+    /** Has each record's partition told as it is added. None is left unencoded meanwhile, since that puts off choosing its partition. */
+    void watchWrites(@Nullable Consumer<Partition> observer) {
+        onWrite = observer;
     }
 
     void reserve(int mostBytes) {
@@ -176,11 +186,19 @@ public final class CommitDraft {
         return count;
     }
 
+    /** For a record that is sent again now and then, so that a partition which is full can do without it. */
     public void addToPartitions(String topicName, int from, int until, byte[] value) {
         Topic topic = topic(topicName);
         for (int partition = from; partition < until; partition++) {
-            add(topic, partition, new OutputRecords.Entry(null, value, List.of()));
+            OutputBuffer buffer = topic.buffers()[partition];
+            if (buffer == null || !isFull.test(buffer.partition())) {
+                add(topic, partition, new OutputRecords.Entry(null, value, List.of()));
+            }
         }
+    }
+
+    void learnFullPartitionsFrom(Predicate<Partition> test) {
+        isFull = test;
     }
 
     /** Takes the outputs, and becomes the draft of the next commit. */
@@ -313,6 +331,9 @@ public final class CommitDraft {
         }
         if (buffer.isEmpty()) {
             used.add(buffer);
+        }
+        if (onWrite != null) {
+            onWrite.accept(buffer.partition());
         }
         return buffer;
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.commit;
 
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
@@ -10,6 +11,9 @@ import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
  * <b>carries</b> all the unpublished outputs again frees it.
  */
 final class RecoveryPoints {
+    /** What one append has room for, besides a restatement. */
+    static final int MAX_CARRIED_BYTES = Log.MAX_APPEND_BYTES - (2 << 20);
+
     private static final int COMMITS_BETWEEN_CARRIES = 16;
 
     /** So that carrying adds at most an eighth to the journal. */

@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -20,6 +21,7 @@ import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.RecentFences;
+import dev.tidewater.engine.worker.commit.InheritedOutputs;
 import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * WAITING   → OPEN       every predecessor is closed
  * OPEN      → RELEASING  the grant names successors; it processes nothing more
  * RELEASING → RELEASED   its keys have no request open, and its last checkpoint is sealed in a commit
- * RELEASED  → CLOSED     that commit counts and the outputs up to it are published; successors are told
+ * RELEASED  → CLOSED     that commit counts; successors are told, and which of its outputs are still pending
  * </pre>
  */
 public final class RangeTask implements Participant {
@@ -46,7 +48,7 @@ public final class RangeTask implements Participant {
     private static final int LAG_OF_A_BACKLOG = 4096;
 
     /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
-    public record Handed(Checkpoint closing, Optional<Long> fencedNanos) {}
+    public record Handed(Checkpoint closing, Optional<Long> fencedNanos, List<PendingOutputs> pendingOutputs) {}
 
     private enum Phase {
         WAITING,
@@ -116,6 +118,7 @@ public final class RangeTask implements Participant {
                 witness(CoverageMark.CLOSING_CAME_BY_CONTROLLER);
             }
             noteFences(closings, handovers);
+            inheritOutputs(closings, handovers);
             begin(workshop.inputs()
                     .layout()
                     .startOf(grant.epoch(), grant.range(), closings)
@@ -187,10 +190,12 @@ public final class RangeTask implements Participant {
     }
 
     @Override
-    public void close() {
-        phase = Phase.CLOSED;
+    public void handOver(List<PendingOutputs> pending) {
         Checkpoint closing = checkpoint();
-        log.released(grant, closing);
+        if (phase != Phase.CLOSED) {
+            phase = Phase.CLOSED;
+            log.released(grant, closing);
+        }
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
@@ -201,8 +206,8 @@ public final class RangeTask implements Participant {
                                 new Message.Handover(
                                         workshop.facilities().instance(),
                                         closing,
-                                        workshop.services().fences().sinceMillis(grant.range()))));
-        workshop.reportSoon().run();
+                                        workshop.services().fences().sinceMillis(grant.range()),
+                                        pending)));
     }
 
     /** The controller has no more use for it. */
@@ -239,10 +244,12 @@ public final class RangeTask implements Participant {
         return phase == Phase.CLOSED ? restate() : Optional.empty();
     }
 
+    @Override
     public Epoch epoch() {
         return grant.epoch();
     }
 
+    @Override
     public Range range() {
         return grant.range();
     }
@@ -312,6 +319,15 @@ public final class RangeTask implements Participant {
             return fencedNanos.map(nanos -> RecentFences.Fence.of(nanos, closing)).stream();
         }));
         workshop.services().lease().onBegun();
+    }
+
+    private void inheritOutputs(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
+        InheritedOutputs inherited = workshop.committer().outputs().inherited();
+        for (Checkpoint closing : closings) {
+            Handed handed = handovers.get(closing.epoch());
+            List<PendingOutputs> pending = handed == null ? inherited.listedThrough(closing) : handed.pendingOutputs();
+            inherited.onBegun(range(), pending, workshop.draft().number());
+        }
     }
 
     private Checkpoint checkpoint() {

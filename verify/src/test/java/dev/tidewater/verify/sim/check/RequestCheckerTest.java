@@ -52,6 +52,7 @@ class RequestCheckerTest {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
+                List.of(),
                 List.of()));
         ask("0");
         ask("1");
@@ -79,7 +80,8 @@ class RequestCheckerTest {
 
     @Test
     void aReleaseExcusesOnlyTheKeysOfItsRange() {
-        worker.onMessage(new Message.Handover("", Checkpoint.empty(new Epoch(1), Range.whole(0), 0), Optional.empty()));
+        worker.onMessage(new Message.Handover(
+                "", Checkpoint.empty(new Epoch(1), Range.whole(0), 0), Optional.empty(), List.of()));
 
         ask("0");
         assertThatThrownBy(() -> ask("1")).hasMessageContainingAll("P16", "repeated");

@@ -1,0 +1,85 @@
+package dev.tidewater.engine.protocol;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.wire.Field;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Some of a job's output partitions, as one bitmap for each topic.
+ *
+ * @param isAll whether it stands for every partition that there is, in which case it lists none
+ * @param topics in the order of their names, and none of them empty, so that equal sets are equal records
+ */
+public record PartitionSet(
+        @Field(1) boolean isAll, @Field(2) List<OfTopic> topics) {
+    public static final PartitionSet NONE = new PartitionSet(false, List.of());
+    public static final PartitionSet ALL = new PartitionSet(true, List.of());
+
+    private static final int MAX_NAMED = 5;
+
+    /** @param words as in {@link BitSet#toLongArray} */
+    public record OfTopic(@Field(1) String name, @Field(2) List<Long> words) {
+        private boolean has(int index) {
+            int word = index / Long.SIZE;
+            return word < words.size() && (words.get(word) & (1L << index)) != 0;
+        }
+    }
+
+    public static PartitionSet of(Stream<Partition> partitions) {
+        Map<String, BitSet> indexes = new TreeMap<>();
+        partitions.forEach(partition ->
+                indexes.computeIfAbsent(partition.topic(), _ -> new BitSet()).set(partition.index()));
+        List<OfTopic> topics = new ArrayList<>();
+        indexes.forEach((name, bits) -> topics.add(
+                new OfTopic(name, LongStream.of(bits.toLongArray()).boxed().toList())));
+        return new PartitionSet(false, List.copyOf(topics));
+    }
+
+    public boolean isEmpty() {
+        return !isAll && topics.isEmpty();
+    }
+
+    public boolean contains(Partition partition) {
+        for (OfTopic topic : topics) {
+            if (topic.name().equals(partition.topic())) {
+                return topic.has(partition.index());
+            }
+        }
+        return isAll;
+    }
+
+    public PartitionSet intersect(PartitionSet other) {
+        return isAll ? other : of(listed().filter(other::contains));
+    }
+
+    public PartitionSet union(PartitionSet other) {
+        return isAll || other.isAll ? ALL : of(Stream.concat(listed(), other.listed()));
+    }
+
+    private Stream<Partition> listed() {
+        return topics.stream()
+                .flatMap(topic -> IntStream.range(0, topic.words().size() * Long.SIZE)
+                        .filter(topic::has)
+                        .mapToObj(index -> new Partition(topic.name(), index)));
+    }
+
+    @Override
+    public String toString() {
+        if (isAll) {
+            return "any output";
+        }
+        long more = listed().count() - MAX_NAMED;
+        return listed().limit(MAX_NAMED)
+                .map(Partition::toString)
+                .collect(joining(", ", "", more > 0 ? " and " + more + " more" : ""));
+    }
+}
