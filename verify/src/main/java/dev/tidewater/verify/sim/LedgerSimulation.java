@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.verify.sim.check.Audit;
+import dev.tidewater.verify.sim.check.ContainmentChecker;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.HealthChecker;
@@ -46,6 +47,7 @@ final class LedgerSimulation extends Simulation {
     private enum Story {
         WHOLE,
         OUTPUTS,
+        STALLS,
         WORKING_SETS
     }
 
@@ -77,6 +79,11 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.OUTPUTS);
     }
 
+    /** The same for the {@link StallTrial}. */
+    static LedgerSimulation ofStalls(long seed) {
+        return new LedgerSimulation(seed, Story.STALLS);
+    }
+
     /** Goes straight to failovers that restore a saved working set, which few seeds of the whole story have. */
     static LedgerSimulation ofWorkingSets(long seed) {
         return new LedgerSimulation(seed, Story.WORKING_SETS);
@@ -106,7 +113,8 @@ final class LedgerSimulation extends Simulation {
     void play() {
         switch (story) {
             case WHOLE -> playWhole();
-            case OUTPUTS -> playOnlyOutputs();
+            case OUTPUTS -> playOnly(this::harmOutputs);
+            case STALLS -> playOnly(this::stallOutputs);
             case WORKING_SETS -> playOnlyFailovers();
         }
     }
@@ -115,6 +123,9 @@ final class LedgerSimulation extends Simulation {
         storm(scenario.stormNanos());
         calm();
         blackout();
+        if (world.dice().chance(0.05)) {
+            stallOutputs();
+        }
         if (world.dice().chance(0.15)) {
             loseRuns();
         }
@@ -130,14 +141,14 @@ final class LedgerSimulation extends Simulation {
         }
     }
 
-    private void playOnlyOutputs() {
+    private void playOnly(Runnable act) {
         storm(Timeline.SECONDS);
         operator.stop();
         nemesis.stop();
         senders.stop();
         health.expectTrouble();
         settleAndAudit();
-        harmOutputs();
+        act.run();
     }
 
     /** Kafka is far away, so a new owner has its runs well before the spans that it must read from a journal. */
@@ -302,6 +313,13 @@ final class LedgerSimulation extends Simulation {
             case 1 -> losses.loseJournalWithItsWorkers(fences);
             default -> losses.loseControlLog(fences);
         }
+    }
+
+    private void stallOutputs() {
+        ContainmentChecker containment = new ContainmentChecker(scenario, oracle, exactlyOnce);
+        new StallTrial(world, scenario, cluster, senders, operator, progress, containment).play();
+        settleAndAudit();
+        progress.awaitCollection(fences, twins::runsInUse);
     }
 
     private void harmOutputs() {

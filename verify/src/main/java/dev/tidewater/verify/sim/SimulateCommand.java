@@ -32,7 +32,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--job",
             paramLabel = "JOB",
             description =
-                    "LEDGER (the default), WORKING_SETS for its failovers, ALARMS for timers, windows and stages, JITTERY_ALARMS for those on unsteady clocks, INPUTS or OUTPUTS for topics that change, REQUESTS for calls to services, POISON for skips and stalls, HANGS for calls that are slow or hang, SAVED_LEDGER or SAVED_ALARMS for savepoints, or STOPPED_LEDGER or STOPPED_ALARMS for those that stop their job.")
+                    "LEDGER (the default), WORKING_SETS for its failovers, ALARMS for timers, windows and stages, JITTERY_ALARMS for those on unsteady clocks, INPUTS or OUTPUTS for topics that change, STALLS for output partitions that stall, REQUESTS for calls to services, POISON for skips and stalls, HANGS for calls that are slow or hang, SAVED_LEDGER or SAVED_ALARMS for savepoints, or STOPPED_LEDGER or STOPPED_ALARMS for those that stop their job.")
     private SimulatedJob job = SimulatedJob.LEDGER;
 
     @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")

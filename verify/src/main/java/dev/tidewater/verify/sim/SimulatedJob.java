@@ -9,6 +9,8 @@ enum SimulatedJob {
     LEDGER(LedgerSimulation::new),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
+    /** Some of the ledger's output partitions stall through moves and failovers, and all other results must come out meanwhile. */
+    STALLS(LedgerSimulation::ofStalls),
     /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */
     WORKING_SETS(LedgerSimulation::ofWorkingSets),
     /** Four stages, with timers, windows and re-keying. */

@@ -46,6 +46,15 @@ class SimulationTest {
     }
 
     @Test
+    void aStalledPartitionDelaysOnlyItsOwnResultsThroughMovesAndFailovers() {
+        Campaign campaign = Campaign.run(SimulatedJob.STALLS, 1, 100, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void timersWindowsAndStagesGiveWhatOnePassOverTheLogGives() {
         Campaign campaign = Campaign.run(SimulatedJob.ALARMS, 1, 600, CORES, _ -> {});
 

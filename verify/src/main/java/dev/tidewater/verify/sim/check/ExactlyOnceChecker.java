@@ -171,6 +171,14 @@ public final class ExactlyOnceChecker {
         return out.size();
     }
 
+    boolean has(LedgerResult result) {
+        return switch (result) {
+            case LedgerResult.Total total -> totals.contains(total.line());
+            case LedgerResult.BookEntry entry -> entries.contains(entry.line());
+            case LedgerResult.DeadLetter letter -> deadLetters.contains(letter.place());
+        };
+    }
+
     /** Names a result that has yet to be published, if there is one. */
     public Optional<String> missing() {
         return beyondAllowance(

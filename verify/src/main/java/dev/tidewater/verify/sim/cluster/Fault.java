@@ -42,6 +42,8 @@ public enum Fault {
     LOSE_BROKER_WITH_TAIL,
     /** A broker loses its partitions without hearing of it, and goes on answering from logs that no longer grow. */
     DEPOSE_BROKER,
+    /** One partition of an output, or of a topic between stages, fails, freezes or is slow. */
+    STALL_OUTPUT_PARTITION,
     /** Something that is not Tidewater writes to a journal or to the control log. */
     FOREIGN_RECORDS,
     STORE_DOWN,

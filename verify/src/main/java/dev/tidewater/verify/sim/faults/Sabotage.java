@@ -107,6 +107,10 @@ final class Sabotage {
                                         dice.spread(10 * MILLIS, 2 * failureTimeoutNanos)));
             case LOSE_BROKER -> endLater("broker loss", someBroker().lose());
             case DEPOSE_BROKER -> endLater("deposed broker", someBroker().depose());
+            case STALL_OUTPUT_PARTITION ->
+                endLater(
+                        "the stall of an output",
+                        OutputStall.begin(dice, cluster).end());
             case PAUSE_BROKER -> endLater("broker pause", someBroker().pause());
             case LOSE_BROKER_WITH_TAIL -> {
                 SimKafka.Broker broker = someBroker();

@@ -31,6 +31,7 @@ public final class SimKafka {
     private final Set<String> knownOffline = new HashSet<>();
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
+    private final PartitionStalls partitionStalls;
     private final int firstSequence;
 
     /** The most that is safe. A real topic gets half as much. */
@@ -42,6 +43,7 @@ public final class SimKafka {
 
     public SimKafka(World world, int firstSequence) {
         this.firstSequence = firstSequence;
+        this.partitionStalls = new PartitionStalls(world);
         this.world = world;
         for (int i = 0; i < BROKERS; i++) {
             brokers.add(new Broker());
@@ -185,6 +187,10 @@ public final class SimKafka {
         return firstSequence;
     }
 
+    public PartitionStalls stalls() {
+        return partitionStalls;
+    }
+
     public Broker broker(int index) {
         return brokers.get(index);
     }
@@ -195,6 +201,13 @@ public final class SimKafka {
 
     /** Hands a request to a partition's leader, if there is one. */
     <T> void route(Partition name, Consumer<Result<T>> then, Consumer<SimPartition> request) {
+        partitionStalls.pass(
+                name,
+                () -> deliver(name, then, request),
+                () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, name + " has no leader")));
+    }
+
+    private <T> void deliver(Partition name, Consumer<Result<T>> then, Consumer<SimPartition> request) {
         List<SimPartition> partitions = partitions(name.topic());
         Broker leader = leaderOf(name);
         if (name.topicId().contradicts(idOf(name.topic()))) {
