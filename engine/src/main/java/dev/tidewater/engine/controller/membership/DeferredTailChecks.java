@@ -83,7 +83,7 @@ final class DeferredTailChecks {
             List<LateEnds> late = LateEnds.pack(List.of(new LoggedTails.Unchecked(term, worker, end, millis, true)));
             context.decisions()
                     .decide(new ControlEvent.TailsLeft(
-                            List.of(), List.of(), List.of(), List.of(), late, List.of(), false));
+                            List.of(), List.of(), List.of(), List.of(), late, List.of()));
         } else {
             context.ports().loop().schedule(context.settings().failureTimeout(), () -> onAnswer(end, excess, millis));
             return;

@@ -10,6 +10,7 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.UnpublishableOutputs;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.JournalWatch;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
@@ -133,7 +134,7 @@ public final class JournalReplacer {
                 : watch.lostOwners().stream().map(Member::id).collect(Collectors.joining(", "));
         String places = fallbacks.stream()
                 .limit(MAX_LISTED)
-                .map(it -> "\n  " + it.range() + " goes on at offset " + it.offset() + " of "
+                .map(it -> "\n  " + it.range() + " goes on at offset " + PreloadOffsets.shown(it.offset()) + " of "
                         + state.layout().locate(it.range().partition()) + ".")
                 .collect(Collectors.joining());
         List<Term> lostOutputs = lostOutputs();
