@@ -15,6 +15,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,6 +80,12 @@ public class Shop implements JobProvider {
                 throw new BadRecordException("not a count");
             }
             return Long.valueOf(matcher.group(1));
+        }
+
+        /** The unsound versions give none, so that the other checks have to find them. */
+        @Override
+        public Map<String, Long> examples() {
+            return writtenMark.equals("!") ? Map.of() : Map.of("dozen", 12L);
         }
     }
 

@@ -22,14 +22,17 @@ public enum Feature {
     /** A result has an id in a header, and may be sent again when nothing shows whether it arrived. */
     OUTPUT_IDS(1),
 
-    /** Results carry the job's own headers, and may be tombstones. */
-    WHOLE_RECORDS(1),
+    /** No result is written below the floor in its commit, so a finisher trusts that floor across any elections. */
+    FIRM_FLOORS(1),
 
     /** The control log holds an operator's verdict on a schema id that the job does not know. */
     SCHEMA_VERDICTS(1),
 
     /** A schema holds the bytes of its codecs' example values. */
-    CODEC_EXAMPLES(1);
+    CODEC_EXAMPLES(1),
+
+    /** A job knows when it was created, so that its fencing tokens follow those of earlier jobs. */
+    CREATION_TIME(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

@@ -82,8 +82,7 @@ final class DeferredTailChecks {
         } else if (context.state().tails().hasRoomForLate(1)) {
             List<LateEnds> late = LateEnds.pack(List.of(new LoggedTails.Unchecked(term, worker, end, millis, true)));
             context.decisions()
-                    .decide(new ControlEvent.TailsLeft(
-                            List.of(), List.of(), List.of(), List.of(), late, List.of()));
+                    .decide(new ControlEvent.TailsLeft(List.of(), List.of(), List.of(), List.of(), late, List.of()));
         } else {
             context.ports().loop().schedule(context.settings().failureTimeout(), () -> onAnswer(end, excess, millis));
             return;

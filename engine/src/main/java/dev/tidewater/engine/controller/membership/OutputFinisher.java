@@ -23,6 +23,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.PartitionSet;
@@ -78,6 +79,7 @@ final class OutputFinisher {
         this.lifetime = new Lifetime(context.ports());
         this.ports = lifetime.ports();
         this.publisher = Publisher.ofFencedTerm(ports, journal, admission.producerId(), this::whenStillLeading);
+        publisher.trustFloorsIf(() -> state.layout().has(Feature.FIRM_FLOORS));
         this.holds = new RecoveredHolds(this::awaitedOf);
         this.tailChecks = new DeferredTailChecks(context.withPorts(ports), admission, searches);
         this.from = from;

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -54,6 +55,7 @@ public final class Publisher {
     private final NavigableMap<Long, Unpublished> unpublished = new TreeMap<>();
     private Optional<AbsenceProof> unfenced = Optional.empty();
     private boolean journalIsWaived;
+    private BooleanSupplier floorsAreFirm = () -> unfenced.isPresent() && !journalIsWaived;
     private long publishedThrough;
     private long backlogBytes;
     private long backlogBatches;
@@ -89,6 +91,11 @@ public final class Publisher {
     /** For a fenced term, which may have published any prefix of the commits that it is given. */
     public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId, FenceCheck leadership) {
         return new Publisher(ports, journal, producerId, new OutputWatch(ports), leadership, () -> {});
+    }
+
+    /** For a fenced term: says whether its earlier publishers kept to the rule in {@link Floors}. */
+    public void trustFloorsIf(BooleanSupplier areFirm) {
+        floorsAreFirm = areFirm;
     }
 
     /** @see OutputTopic#markAsInput */
@@ -278,7 +285,15 @@ public final class Publisher {
         return queues.computeIfAbsent(
                 partition,
                 _ -> new PartitionQueue(new PartitionPublisher(
-                        ports, partition, producerId, watch, time, stamps, fenceCheck, () -> unfenced)));
+                        ports,
+                        partition,
+                        producerId,
+                        watch,
+                        time,
+                        stamps,
+                        fenceCheck,
+                        () -> unfenced,
+                        () -> floorsAreFirm.getAsBoolean())));
     }
 
     private void count(OutputBatch batch, long sign) {
