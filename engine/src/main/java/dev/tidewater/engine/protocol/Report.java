@@ -58,4 +58,5 @@ public record Report(
         @Field(95) List<LateCopy.Repeat> repeats,
         @Field(160) List<LateCopy> lateCopies,
         @Field(150) List<UnreadTime> unreadTimes,
+        @Field(250) List<VerdictReport> verdicts,
         @Field(260) List<PendingOutputs> pendingOutputs) {}

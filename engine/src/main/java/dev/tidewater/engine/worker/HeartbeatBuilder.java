@@ -123,6 +123,7 @@ final class HeartbeatBuilder {
                 outputs.repeats(),
                 released.isEmpty() && stored.isEmpty() && pending.isEmpty() ? List.of() : outputs.lateCopies(),
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
+                ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending);
     }
 
