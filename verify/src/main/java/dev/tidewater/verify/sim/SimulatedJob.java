@@ -9,6 +9,8 @@ enum SimulatedJob {
     LEDGER(LedgerSimulation::new),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
+    /** Some of the ledger's output partitions stall through moves and failovers, and all other results must come out meanwhile. */
+    STALLS(LedgerSimulation::ofStalls),
     /** The same with ids on the results, and a reader that drops repeats by them. */
     OUTPUT_IDS(LedgerSimulation::ofOutputsWithIds),
     /** The ledger's emptied outputs are restarted and reassigned while nodes fail, and no operator is needed. */
