@@ -9,7 +9,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 - The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.
-- A late row does not pass a check that the job makes in another branch, and may enter its table.
 - The large keys of timers are outside any budget of memory.
 
 **Remedies and upgrades**

@@ -69,6 +69,16 @@ public final class Stage<K, V> {
         return !parts.isInternal && (parts.readsTable || parts.takesTombstones);
     }
 
+    /** Whether its input feeds the table of a join as of event time. The last of its {@link #onLate} functions then passes late rows on. */
+    public boolean readsVersions() {
+        return parts.readsVersions;
+    }
+
+    /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
+    boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
+        return parts.takesOnlyRowsFrom.contains(sender.name());
+    }
+
     /** Whether it goes on past records that compaction removed before they were read. */
     public boolean acceptsCompaction() {
         return parts.acceptsCompaction;
@@ -160,6 +170,7 @@ public final class Stage<K, V> {
             copy.onFailure = OnFailure.DEAD_LETTER;
             copy.startsAfter = List.of();
             copy.needsWholeBacklog = false;
+            copy.readsVersions = false;
         });
     }
 
@@ -212,6 +223,18 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> readingTable() {
             parts.readsTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#readsVersions}. */
+        public Builder<K, V> readingVersions() {
+            parts.readsVersions = true;
+            return this;
+        }
+
+        /** Not for jobs. A join names the stages that send it only its table's rows. */
+        public Builder<K, V> takingOnlyRowsFrom(List<String> senders) {
+            parts.takesOnlyRowsFrom = List.copyOf(senders);
             return this;
         }
 

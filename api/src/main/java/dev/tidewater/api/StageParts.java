@@ -19,12 +19,14 @@ final class StageParts<K, V> implements Cloneable {
     boolean readsTable;
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
+    boolean readsVersions;
 
     @Nullable
     EventTime<V> eventTime;
 
     List<KeyedFunction<K, V>> onLate = List.of();
     List<String> startsAfter = List.of();
+    List<String> takesOnlyRowsFrom = List.of();
 
     List<StateSpec> states = List.of();
 

@@ -1,17 +1,31 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.EventTime;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Records of one stage, under the key that they are to be grouped by, for any sink that is attached. */
-record Feed<K, V>(StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecords<K, V> late) {
+record Feed<K, V>(StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecords<V> late) {
     <R> Feed<K, R> map(Function<V, R> function) {
         Function<Sink<K, R>, Sink<K, V>> step =
                 sink -> (key, value, context) -> sink.accept(key, function.apply(value), context);
-        return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late.changingValues(step));
+        return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late.changingValues());
     }
 
     Feed<K, V> withLate() {
-        return new Feed<>(stage, attach.andThen(late::attach), LateRecords.none());
+        if (!late.getHere()) {
+            return this;
+        }
+        Consumer<Sink<K, V>> attachForAll = sink -> {
+            stage.passLateOn();
+            attach.accept(LateCall.admittedTo(sink));
+        };
+        return new Feed<>(stage, attachForAll, late);
+    }
+
+    /** Whether it has late events, and the clock has a say in which they are. */
+    boolean isLateByTheClock() {
+        EventTime<?> time = stage.settings().eventTime();
+        return late.getHere() && time != null && time.idleTimeout() != null;
     }
 }

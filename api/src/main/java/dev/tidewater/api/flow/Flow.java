@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Flow<K, V> {
     private final Place<K> place;
     private final Branches<K, V> branches;
-    private final LateRecords<K, V> late;
+    private final LateRecords<V> late;
 
     /** Known until an operator changes the values. */
     private final @Nullable Codec<V> valueCodec;
 
-    Flow(Place<K> place, Branches<K, V> branches, LateRecords<K, V> late, @Nullable Codec<V> valueCodec) {
+    Flow(Place<K> place, Branches<K, V> branches, LateRecords<V> late, @Nullable Codec<V> valueCodec) {
         this.place = place;
         this.branches = branches;
         this.late = late;
@@ -41,7 +41,7 @@ public final class Flow<K, V> {
                 next.accept(key, value, context);
             }
         };
-        return then(valueCodec, step, late.keepingValues(step));
+        return then(valueCodec, step, late);
     }
 
     /** Changes the values. Keys stay as they are. */
@@ -82,7 +82,7 @@ public final class Flow<K, V> {
     public <N> KeyedFlow<N, V> keyBy(Function<? super V, ? extends N> newKey, Codec<N> keyCodec, Codec<V> codec) {
         Function<Sink<N, V>, Sink<K, V>> step =
                 sink -> (key, value, context) -> sink.accept(newKey.apply(value), value, context);
-        Feed<N, V> feed = new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late.keepingValues(step));
+        Feed<N, V> feed = new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late);
         return new KeyedFlow<>(new Route<>(place.pipeline(), List.of(feed), null, keyCodec, codec), false);
     }
 
@@ -133,11 +133,11 @@ public final class Flow<K, V> {
     }
 
     private <R> Flow<K, R> changing(Function<Sink<K, R>, Sink<K, V>> step) {
-        return then(null, step, late.changingValues(step));
+        return then(null, step, late.changingValues());
     }
 
     private <R> Flow<K, R> then(
-            @Nullable Codec<R> codec, Function<Sink<K, R>, Sink<K, V>> step, LateRecords<K, R> nextLate) {
+            @Nullable Codec<R> codec, Function<Sink<K, R>, Sink<K, V>> step, LateRecords<R> nextLate) {
         Branches<K, R> next = new Branches<>();
         branches.add(step.apply(next));
         return new Flow<>(place, next, nextLate, codec);

@@ -107,8 +107,12 @@ public final class KeyedFlow<K, V> {
         }
         ToLongFunction<T> timeField = both.inTimeOrder ? table.timing().field() : null;
         boolean ordersTombstones = timeField != null && table.timing().hasTombstones();
+        boolean backdates = changes.route.feeds().stream().allMatch(Feed::isLateByTheClock);
         if (both.inTimeOrder) {
             table.needEveryChange();
+            changes.route.feeds().stream()
+                    .filter(rows -> rows.late().getHere())
+                    .forEach(rows -> rows.stage().builder().readingVersions());
         } else {
             route.feeds()
                     .forEach(stream ->
@@ -118,7 +122,14 @@ public final class KeyedFlow<K, V> {
                 name,
                 null,
                 (named, next) -> new TableJoin<>(
-                        named, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, joiner, next));
+                        named,
+                        changes.valueCodec(),
+                        changes.inTimeOrder,
+                        timeField,
+                        ordersTombstones,
+                        backdates,
+                        joiner,
+                        next));
         joined.stage()
                 .joinsStreamFrom(
                         route.feeds().stream().<StagePlan<?, ?>>map(Feed::stage).toList());
@@ -127,7 +138,8 @@ public final class KeyedFlow<K, V> {
 
     /**
      * Joins each record with the table as it was at the record's timestamp, changes at that very time included. Results
-     * wait for the watermarks of both sides, and do not depend on which side is read first.
+     * wait for the watermarks of both sides, and do not depend on which side is read first. The rows that the table's topic holds
+     * when a new job begins may be in any order.
      */
     public <T, R> Flow<K, R> joinAsOf(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
         return inTimeOrder().join(name, table, joiner);
@@ -148,6 +160,10 @@ public final class KeyedFlow<K, V> {
                         null,
                         (named, next) ->
                                 new IntervalJoin<>(named, bounds, valueCodec(), other.valueCodec(), joiner, next));
+    }
+
+    KeyedFlow<K, V> withLate() {
+        return new KeyedFlow<>(route.withLate(), inTimeOrder);
     }
 
     Codec<V> valueCodec() {

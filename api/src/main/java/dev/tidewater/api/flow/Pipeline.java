@@ -42,11 +42,10 @@ public final class Pipeline {
         stage.acceptCompactionIfHarmless();
         Branches<K, V> all = new Branches<>();
         stage.input().add(all);
-        stage.late().add(all);
         Codec<Optional<V>> codec = Packing.optional(valueCodecOf(stage));
         return new Table<>(
                 start(stage, stage.input()).map(Optional::ofNullable).byKey(codec),
-                start(stage, all).map(Optional::ofNullable).byKey(codec),
+                start(stage, all).map(Optional::ofNullable).byKey(codec).withLate(),
                 new Table.Timing<>(timeFieldOf(stage), true, false),
                 stage::needEveryRecord);
     }
@@ -85,7 +84,7 @@ public final class Pipeline {
         Stage<K, V> settings = (Stage<K, V>) stage.settings();
         boolean isAtHome = settings.partitioner() != Partitioner.NONE;
         ToLongFunction<V> timeField = timeFieldOf(stage);
-        LateRecords<K, V> late = new LateRecords<>(stage.late()::reserve, timeField != null, timeField);
+        LateRecords<V> late = new LateRecords<>(true, timeField != null, timeField);
         return new Flow<>(
                 new Place<>(this, stage, settings.keyCodec(), isAtHome, true), records, late, settings.valueCodec());
     }

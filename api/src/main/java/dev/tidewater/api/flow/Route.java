@@ -64,7 +64,7 @@ record Route<K, V>(
         StagePlan<K, ?> stage = home == null ? hopTo(name, entry) : home;
         stage.add(name, operator);
         if (home != null) {
-            feeds.forEach(feed -> feed.attach().accept(entry));
+            feeds.forEach(feed -> feed.attach().accept(LateCall.checkedBy(entry)));
         }
         return stage;
     }

@@ -29,10 +29,10 @@ final class StagePlan<K, V> {
     private final Set<StagePlan<?, ?>> onlyRows = new HashSet<>();
 
     private final Branches<K, V> input = new Branches<>();
-    private final Branches<K, V> late = new Branches<>();
     private final List<Placed<K>> operators = new ArrayList<>();
     private final Set<String> operatorsStates = new HashSet<>();
     private boolean passesLateOn;
+    private boolean hasLateFunction;
     private boolean isTable;
     private boolean needsEveryRecord;
 
@@ -49,8 +49,9 @@ final class StagePlan<K, V> {
         return input;
     }
 
-    Branches<K, V> late() {
-        return late;
+    /** Says that a join needs this stage's late events. */
+    void passLateOn() {
+        passesLateOn = true;
     }
 
     /** What the builder has been told so far. */
@@ -108,10 +109,14 @@ final class StagePlan<K, V> {
     }
 
     Stage<?, ?> build() {
-        if (!late.isEmpty() && !passesLateOn) {
-            passesLateOn = true;
-            builder.onLate(late::accept);
+        if (passesLateOn && !hasLateFunction) {
+            hasLateFunction = true;
+            builder.onLate((key, value, context) -> input.accept(key, value, new LateCall(context)));
         }
+        builder.takingOnlyRowsFrom(onlyRows.stream()
+                .map(sender -> sender.settings().name())
+                .sorted()
+                .toList());
         if (isTable && !needsEveryRecord) {
             builder.acceptingCompaction();
         }

@@ -28,6 +28,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     private final boolean sortsChanges;
     private final @Nullable ToLongFunction<T> timeField;
     private final boolean ordersTombstones;
+    private final boolean backdates;
 
     /** The changes that are held back, and whether each is a deletion. It is kept only for a table with a time field and tombstones. */
     private final MapSpec<Position, Boolean> heldChanges;
@@ -35,19 +36,24 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     private final BiFunction<V, Optional<T>, R> joiner;
     private final Sink<K, R> next;
 
-    /** @param timeField reads a row's time, if that is one of its fields and the join is as of event time */
+    /**
+     * @param timeField reads a row's time, if that is one of its fields and the join is as of event time
+     * @param backdates whether a late change counts for all the records that are still held, which depends on timing
+     */
     TableJoin(
             Name name,
             Codec<Optional<T>> rowCodec,
             boolean sortsChanges,
             @Nullable ToLongFunction<T> timeField,
             boolean ordersTombstones,
+            boolean backdates,
             BiFunction<V, Optional<T>, R> joiner,
             Sink<K, R> next) {
         this.row = new ValueSpec<>(name.state("row"), rowCodec);
         this.sortsChanges = sortsChanges;
         this.timeField = timeField;
         this.ordersTombstones = ordersTombstones;
+        this.backdates = backdates;
         this.heldChanges = new MapSpec<>(name.state("held-changes"), Position.CODEC, Codecs.BOOLEAN);
         this.joiner = joiner;
         this.next = next;
@@ -82,15 +88,16 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
     @Override
     public void hold(Either<V, Optional<T>> either, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
+        long millis = effectiveMillis(either, context);
         if (!ordersTombstones || !(either instanceof Either.Right<V, Optional<T>> change)) {
-            order.hold(either, context);
+            order.hold(either, millis, context);
             return;
         }
         MapState<Position, Boolean> held = context.state(heldChanges);
         boolean deletes = change.value().isEmpty();
         // A deletion undoes all that arrived before it. One that is held for later must take effect before this change.
         List<Map.Entry<Position, Boolean>> later =
-                held.entries(Position.firstOf(context.timestampMillis() + 1), Position.firstOf(Long.MAX_VALUE));
+                held.entries(Position.firstOf(millis + 1), Position.firstOf(Long.MAX_VALUE));
         int undone = later.size();
         while (!deletes && undone > 0 && !later.get(undone - 1).getValue()) {
             undone--;
@@ -100,9 +107,9 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             order.drop(entry.getKey(), context);
         }
         if (!deletes && undone > 0) {
-            held.put(order.hold(new Either.Right<>(Optional.empty()), context), true);
+            held.put(order.hold(new Either.Right<>(Optional.empty()), millis, context), true);
         }
-        held.put(order.hold(either, context), deletes);
+        held.put(order.hold(either, millis, context), deletes);
     }
 
     /** Changes go first, in their topic's order unless they are sorted, so that the last of an instant is the one that its records see. */
@@ -113,6 +120,20 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         }
         byte[] bytes = sortsChanges ? row.codec().encode(change.value()) : new byte[0];
         return ByteBuffer.allocate(1 + bytes.length).put((byte) 0).put(bytes).array();
+    }
+
+    /** A late change arrives with the time just after its source's watermark, but this stage's may be far behind that. */
+    private long effectiveMillis(Either<V, Optional<T>> either, Context context) {
+        if (backdates
+                && timeField != null
+                && either instanceof Either.Right<V, Optional<T>> change
+                && change.value().isPresent()) {
+            long ownMillis = timeField.applyAsLong(change.value().get());
+            return Math.min(
+                    context.timestampMillis(),
+                    Math.max(ownMillis, context.timers().watermarkMillis() + 1));
+        }
+        return context.timestampMillis();
     }
 
     /** Only a late change can be, since it was given a later time than its own. */

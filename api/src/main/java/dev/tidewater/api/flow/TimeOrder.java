@@ -130,7 +130,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     /** Puts a record behind the others of the call's time. */
     Position hold(V value, Context context) {
-        long millis = context.timestampMillis();
+        return hold(value, context.timestampMillis(), context);
+    }
+
+    /** @param millis must be after the watermark */
+    Position hold(V value, long millis, Context context) {
         long count = context.state(counts).getOrDefault(millis, 0L);
         if (count == 0) {
             context.timers().set(Timer.inEventTime(millis).tagged(tag));

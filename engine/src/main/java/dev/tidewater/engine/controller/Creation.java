@@ -65,7 +65,7 @@ final class Creation {
                                 if (origin.isEmpty()) {
                                     tables.prepare(
                                             withBacklogs(context, layout, extents), extents, _ -> true, prepared -> {
-                                                create(context, prepared, extents);
+                                                create(context, withVersionLoads(context, prepared), extents);
                                                 then.run();
                                             });
                                 } else {
@@ -131,6 +131,17 @@ final class Creation {
                         .toList();
                 result = result.with(stage, layout.inputs().get(stage).state().withBacklogEnds(ends));
             }
+        }
+        return result;
+    }
+
+    /** Not for a job from a savepoint, whose joins have a watermark already. */
+    private static JobTopology withVersionLoads(LeaderContext context, JobTopology layout) {
+        JobTopology result = layout;
+        for (int stage = 0; stage < layout.inputs().size(); stage++) {
+            boolean loads = layout.has(Feature.VERSION_LOADS)
+                    && context.job().stages().get(stage).readsVersions();
+            result = result.with(stage, layout.inputs().get(stage).state().withLoadsVersions(loads));
         }
         return result;
     }

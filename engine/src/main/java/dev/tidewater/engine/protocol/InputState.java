@@ -21,6 +21,7 @@ import java.util.Optional;
  * @param lateEnds for a topic between stages, the offsets before which an operator has said to drop the bad records that are late
  * @param tableLoad present for a table that the job has read from its start
  * @param verdicts on schemas that the job does not know
+ * @param loadsVersions whether late records before its backlog's ends keep their own times
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -31,9 +32,10 @@ public record InputState(
         @Field(47) List<Integer> awaits,
         @Field(162) List<Position> lateEnds,
         @Field(210) Optional<TableLoad> tableLoad,
-        @Field(250) List<SchemaVerdict> verdicts) {
+        @Field(250) List<SchemaVerdict> verdicts,
+        @Field(value = 251, optional = true) boolean loadsVersions) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
-        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of(), Optional.empty(), List.of());
+        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of(), Optional.empty(), List.of(), false);
     }
 
     /** An offset in one partition. */
@@ -79,26 +81,63 @@ public record InputState(
 
     public InputState withUnread(List<Position> positions) {
         return new InputState(
-                topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, verdicts);
+                topicId,
+                List.copyOf(positions),
+                truncated,
+                resets,
+                backlogEnds,
+                awaits,
+                lateEnds,
+                tableLoad,
+                verdicts,
+                loadsVersions);
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
         return new InputState(
-                topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds, tableLoad, verdicts);
+                topicId,
+                unread,
+                truncated,
+                resets,
+                List.copyOf(positions),
+                awaits,
+                lateEnds,
+                tableLoad,
+                verdicts,
+                loadsVersions);
     }
 
     public InputState withAwaits(List<Integer> stages) {
         return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds, tableLoad, verdicts);
+                topicId,
+                unread,
+                truncated,
+                resets,
+                backlogEnds,
+                List.copyOf(stages),
+                lateEnds,
+                tableLoad,
+                verdicts,
+                loadsVersions);
     }
 
     public InputState withLateEnds(List<Position> positions) {
         return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions), tableLoad, verdicts);
+                topicId,
+                unread,
+                truncated,
+                resets,
+                backlogEnds,
+                awaits,
+                List.copyOf(positions),
+                tableLoad,
+                verdicts,
+                loadsVersions);
     }
 
     public InputState withTableLoad(Optional<TableLoad> load) {
-        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, load, verdicts);
+        return new InputState(
+                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, load, verdicts, loadsVersions);
     }
 
     public List<TableLoad.Preload> preloads() {
@@ -111,7 +150,21 @@ public record InputState(
 
     public InputState withVerdicts(List<SchemaVerdict> all) {
         return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, List.copyOf(all));
+                topicId,
+                unread,
+                truncated,
+                resets,
+                backlogEnds,
+                awaits,
+                lateEnds,
+                tableLoad,
+                List.copyOf(all),
+                loadsVersions);
+    }
+
+    public InputState withLoadsVersions(boolean loads) {
+        return new InputState(
+                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, verdicts, loads);
     }
 
     public boolean dropsLateAt(int partition, long offset) {

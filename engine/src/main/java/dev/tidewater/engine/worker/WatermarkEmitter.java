@@ -121,8 +121,10 @@ final class WatermarkEmitter {
         // Asked at every step while nothing changes, so without a stream.
         for (RangeTask range : ranges) {
             if (feed.senders.get(range.range().partition()) && !cuts.isPaused(range)) {
-                long through =
-                        range.whileOpen().map(RangeProcessor::firedThrough).orElse(WatermarkRule.NONE);
+                long through = range.whileOpen()
+                        .filter(open -> !open.isLoadingVersions())
+                        .map(RangeProcessor::firedThrough)
+                        .orElse(WatermarkRule.NONE);
                 if (through != WatermarkRule.NONE) {
                     marks.add(new RangeWatermark(range.range(), through));
                 }

@@ -338,6 +338,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
+        workshop.stages().versionLoads().update(assignment.layout());
         workshop.committer().onLayout(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {

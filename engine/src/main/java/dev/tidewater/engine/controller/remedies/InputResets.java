@@ -109,7 +109,8 @@ final class InputResets {
                 before.tableLoad().map(load -> load.after(resets)),
                 before.verdicts().stream()
                         .map(verdict -> rewound(verdict, resets))
-                        .toList());
+                        .toList(),
+                before.loadsVersions());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()

@@ -63,7 +63,8 @@ final class InputWatch {
                                     input.awaits(),
                                     input.lateEnds(),
                                     input.tableLoad(),
-                                    input.verdicts())));
+                                    input.verdicts(),
+                                    input.loadsVersions())));
         }
     }
 

@@ -106,6 +106,8 @@ public final class JobCall<K, V> implements Context {
     /** Set once this attempt has been refused a state. It then fails, whatever the job makes of the exception. */
     private @Nullable RuntimeException refusal;
 
+    private long loadEnd = VersionLoads.NONE;
+
     private @Nullable CachedKey key;
     private @Nullable Records records;
     private int index;
@@ -138,7 +140,7 @@ public final class JobCall<K, V> implements Context {
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey);
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
-        this.rejectsDoubtfulTimes = job.expiresInEventTime();
+        this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 
@@ -146,6 +148,11 @@ public final class JobCall<K, V> implements Context {
     public void serve(int inPartition, UndeclaredStates.OfRange ofRange) {
         partition = inPartition;
         undeclared = ofRange;
+    }
+
+    /** See {@link VersionLoads#endOf}. */
+    void loadUntil(long offset) {
+        loadEnd = offset;
     }
 
     public Stage<K, V> stage() {
@@ -477,7 +484,9 @@ public final class JobCall<K, V> implements Context {
                     decodedKey = decodeKey(batch, index);
                     value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
                 }
-                timestampMillis = watermark.millis() + 1;
+                boolean keepsItsTime =
+                        batch.offsets()[index] < loadEnd && i == stage.onLate().size() - 1;
+                timestampMillis = keepsItsTime ? timestampMillis : watermark.millis() + 1;
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;

@@ -46,6 +46,7 @@ public final class Stages {
     private final List<UndeclaredStates> undeclared = new ArrayList<>();
     private final Job job;
     private final JobTopology layout;
+    private final VersionLoads versionLoads;
     private final JobClock clock;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
@@ -62,6 +63,7 @@ public final class Stages {
             IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
+        this.versionLoads = new VersionLoads(layout);
         this.clock = clock;
         List<String> names = job.stages().stream().map(Stage::name).toList();
         if (!names.equals(layout.inputs().stream().map(JobTopology.Input::stage).toList())) {
@@ -84,7 +86,12 @@ public final class Stages {
         JobCall<?, ?> call =
                 pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
         call.serve(partition, ofRange);
+        call.loadUntil(versionLoads.endOf(partition));
         return call;
+    }
+
+    public VersionLoads versionLoads() {
+        return versionLoads;
     }
 
     public UndeclaredStates undeclaredIn(int partition) {

@@ -238,6 +238,12 @@ public final class RangeProcessor {
         return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
     }
 
+    /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
+    public boolean isLoadingVersions() {
+        return position()
+                < workshop.stages().versionLoads().endOf(sealed.range().partition());
+    }
+
     /** No crash can take this back, so even a stale read may go by it. */
     public long committedWatermarkOf(int hash) {
         return counted.watermarkOf(hash);

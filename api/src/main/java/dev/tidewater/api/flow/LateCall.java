@@ -1,0 +1,109 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.Timers;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+
+/**
+ * The context in which a table's late change takes every branch of its stage, so that any of them can refuse it. Only a join with the
+ * table gets the real context. What other branches emit is dropped, and an operator is stopped when it turns to state, timers or a service.
+ */
+final class LateCall implements Context {
+    /** An error, so that a job is unlikely to catch it. */
+    private static final class Stop extends Error {
+        private static final long serialVersionUID = 1;
+
+        Stop() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final Context real;
+    private boolean stopped;
+
+    LateCall(Context real) {
+        this.real = real;
+    }
+
+    /** Lets late changes take effect in a sink. */
+    static <K, V> Sink<K, V> admittedTo(Sink<K, V> sink) {
+        return (key, value, context) -> sink.accept(key, value, context instanceof LateCall late ? late.real : context);
+    }
+
+    /** Lets late changes go on to the next branch once an operator has been stopped. */
+    static <K, V> Sink<K, V> checkedBy(Sink<K, V> operator) {
+        return (key, value, context) -> {
+            if (context instanceof LateCall late) {
+                late.check(operator, key, value);
+            } else {
+                operator.accept(key, value, context);
+            }
+        };
+    }
+
+    /** A codec may refuse the key or the value. */
+    @Override
+    public <K, V> void emit(Output<K, V> output, K key, V value) {
+        if (output.isInternal()) {
+            output.keyCodec().encode(key);
+            output.valueCodec().encode(value);
+        } else {
+            output.keyCodec().encodeOutput(key);
+            output.valueCodec().encodeOutput(value);
+        }
+    }
+
+    @Override
+    public long timestampMillis() {
+        return real.timestampMillis();
+    }
+
+    @Override
+    public Timers timers() {
+        throw stop();
+    }
+
+    @Override
+    public <Q, A> A call(Service<Q, A> service, Q request) {
+        throw stop();
+    }
+
+    @Override
+    public <T> ValueState<T> state(ValueSpec<T> spec) {
+        throw stop();
+    }
+
+    @Override
+    public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
+        throw stop();
+    }
+
+    @Override
+    public <T> ListState<T> state(ListSpec<T> spec) {
+        throw stop();
+    }
+
+    private <K, V> void check(Sink<K, V> operator, K key, V value) {
+        stopped = false;
+        try {
+            operator.accept(key, value, this);
+        } catch (Stop | RuntimeException e) {
+            // What a function makes of being stopped says nothing about the change.
+            if (!stopped) {
+                throw e;
+            }
+        }
+    }
+
+    private Stop stop() {
+        stopped = true;
+        return new Stop();
+    }
+}
