@@ -67,7 +67,12 @@ class AbandonedCutTest {
         Network network = cluster.bind(new SimLoop(world, "gone"));
         byte[] call =
                 Message.FORMAT.encode(new Message.Call(1, network.address(), real.instance(), cut, real.sender()));
-        cluster.workers().forEach(worker -> network.send(worker.address(0), Network.Lane.URGENT, call));
+        for (Machine worker : cluster.workers()) {
+            // The dice decide on which of these two ports it listens.
+            for (int port : List.of(0, worker.lives())) {
+                network.send(worker.address(port), Network.Lane.URGENT, call);
+            }
+        }
         runSeconds(1);
         cluster.kafka()
                 .partitions("in")
