@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.time.SourceTime;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.AbstractMap;
@@ -80,7 +81,12 @@ public final class JobHarness {
      * many records, and counts as one event to a {@link Disruption}.
      */
     public void atOnce(Runnable sends) {
-        change(sends);
+        change(() -> {
+            sends.run();
+            if (job.stages().stream().anyMatch(stage -> stage.tableLookup() != null)) {
+                cluster.loop().standStill(SourceTime.PROMPT_MILLIS + 1);
+            }
+        });
     }
 
     /** As {@code --abandon-state} does, lets the workers that a {@link Disruption} starts from now on lack a state or a field. */

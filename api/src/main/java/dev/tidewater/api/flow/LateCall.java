@@ -1,5 +1,8 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.InputRecord;
+import java.util.Optional;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
@@ -58,6 +61,17 @@ final class LateCall implements Context {
             output.keyCodec().encodeOutput(key);
             output.valueCodec().encodeOutput(value);
         }
+    }
+
+    @Override
+    public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
+        output.keyCodec().encodeOutput(record.key());
+        Optional.ofNullable(record.value()).ifPresent(output.valueCodec()::encodeOutput);
+    }
+
+    @Override
+    public Optional<InputRecord> inputRecord() {
+        return real.inputRecord();
     }
 
     @Override

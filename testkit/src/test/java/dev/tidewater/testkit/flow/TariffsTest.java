@@ -1,5 +1,6 @@
 package dev.tidewater.testkit.flow;
 
+import dev.tidewater.api.OutputRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BadRecordException;
@@ -97,6 +98,23 @@ class TariffsTest {
         assertThat(results(job)).containsExactly("sound");
         assertThat(job.takeRejects("bad")).hasSize(2);
         assertThat(job.take(COPIES)).extracting(Map.Entry::getKey).containsExactly("b", "b", "b");
+    }
+
+    @Test
+    void aLateRowPassesBranchesThatReadAndWriteWholeRecords() {
+        JobHarness job = start(Disruption.NONE, pipeline -> {
+            Flow<String, String> rows = pipeline.from(topic("tariffs"));
+            priced(pipeline.from(topic("usage")), rows.byKey().asTable()).to(Rig.OUT);
+            rows.mapWithRecord((record, _) -> record.topic()).toRecords(COPIES, OutputRecord::of);
+        });
+        job.advanceTo(NOW);
+
+        send(job, "tariffs", "b", 0, "timely");
+        send(job, "tariffs", "a", -1, "late");
+        send(job, "usage", "a", 0, "use");
+
+        assertThat(results(job)).containsExactly("late");
+        assertThat(job.take(COPIES)).containsExactly(Map.entry("b", "tariffs"));
     }
 
     private static String unless(String refused, String row) {

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -94,11 +95,13 @@ public final class Restoration {
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
                             BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) ->
                                     GrownOutputs.noteIn(prepared, savepoint, ports.log(), restored -> {
+                                        JobTopology loaded =
+                                                LoadedTables.noteIn(restored, savepoint, found.modes(), extents);
                                         decide(
                                                 context,
                                                 origin,
                                                 savepoint,
-                                                withVerdicts(restored, savepoint, found.modes()),
+                                                withVerdicts(loaded, savepoint, found.modes()),
                                                 found.parts());
                                         found.skips()
                                                 .forEach(skip -> context.decisions()
@@ -125,7 +128,8 @@ public final class Restoration {
     private static void decide(
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology layout, List<Checkpoint> parts) {
         List<Checkpoint> starts = new ArrayList<>();
-        for (Checkpoint part : cutBetweenGrains(parts, layout)) {
+        for (Checkpoint part :
+                cutBetweenGrains(parts, partition -> layout.keepsKeyGroupsWhole(context.job(), partition))) {
             Checkpoint placed = layout.preloadOf(part.range().partition())
                     .map(preload -> part.withOffsets(_ -> preload.startOffset()))
                     .orElse(part);
@@ -164,7 +168,7 @@ public final class Restoration {
     }
 
     /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. */
-    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, JobTopology layout) {
+    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, IntPredicate hasTimers) {
         List<Checkpoint> cut = new ArrayList<>();
         parts.stream()
                 .collect(Collectors.groupingBy(part -> part.range().partition(), TreeMap::new, Collectors.toList()))
@@ -172,7 +176,7 @@ public final class Restoration {
                     boolean cutsAGrain = own.stream()
                             .map(part -> part.range().slice().from())
                             .anyMatch(bound -> KeyGroups.nearestBound(bound) != bound);
-                    if (cutsAGrain && layout.hasTimers(partition)) {
+                    if (cutsAGrain && hasTimers.test(partition)) {
                         cut.add(Checkpoint.inherit(own.getFirst().epoch(), Range.whole(partition), own));
                     } else {
                         cut.addAll(own);

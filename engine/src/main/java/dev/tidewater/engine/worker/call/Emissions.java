@@ -7,7 +7,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.protocol.OutputLimits;
-import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.OutputBytes;
 import dev.tidewater.engine.worker.cache.Unencoded;
 import java.util.ArrayList;
@@ -17,7 +16,14 @@ import java.util.function.IntUnaryOperator;
 
 /** The records that one call emitted, kept apart until it has returned. */
 final class Emissions {
+    /** Makes the value of a record in an internal topic. */
+    interface Envelopes {
+        /** @param output its place among the job's */
+        byte[] around(byte[] value, int output);
+    }
+
     private final Stage<?, ?> stage;
+    private final Envelopes envelopes;
     private final List<Output<?, ?>> outputs;
 
     /** The place of each of the stage's outputs among the job's. */
@@ -30,7 +36,13 @@ final class Emissions {
     private final List<Emitted> emitted = new ArrayList<>();
     private long emittedBytes;
 
-    Emissions(Job job, Stage<?, ?> stage, IntUnaryOperator maxRecordBytes, BooleanSupplier hasHugeKey) {
+    Emissions(
+            Job job,
+            Stage<?, ?> stage,
+            IntUnaryOperator maxRecordBytes,
+            BooleanSupplier hasHugeKey,
+            Envelopes envelopes) {
+        this.envelopes = envelopes;
         this.hasHugeKey = hasHugeKey;
         this.maxRecordBytes = maxRecordBytes;
         this.stage = stage;
@@ -52,7 +64,7 @@ final class Emissions {
     }
 
     /** @param keyIsHot whether an upsert is likely to be replaced within its commit, so that encoding is best put off */
-    <K, V> void add(Output<K, V> output, K key, V value, long timestampMillis, boolean keyIsHot) {
+    <K, V> void add(Output<K, V> output, K key, V value, boolean keyIsHot) {
         int index = placeOf(output);
         byte[] keyBytes = OutputBytes.ofKey(output, key);
         Unencoded<V> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
@@ -61,7 +73,7 @@ final class Emissions {
             keep(new Emitted.LateUpsert(index, late), late.mostBytes() + ResultIds.bytesIn(output));
         } else {
             byte[] encoded = OutputBytes.ofValue(output, value);
-            byte[] valueBytes = output.isInternal() ? Envelope.ofEvent(timestampMillis, encoded) : encoded;
+            byte[] valueBytes = output.isInternal() ? envelopes.around(encoded, index) : encoded;
             int bytes = keyBytes.length + valueBytes.length;
             if (bytes > maxBytes) {
                 throw tooLarge(output, bytes, maxBytes);

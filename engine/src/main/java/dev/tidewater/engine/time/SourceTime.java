@@ -1,0 +1,59 @@
+package dev.tidewater.engine.time;
+
+import java.nio.ByteBuffer;
+
+/**
+ * When the Kafka record that a call stems from was sent. It travels with all that the record causes on the way to a join.
+ *
+ * @param stampMillis the record's timestamp, which is negative if it has none. It is only ever compared with other records'
+ * @param sentAfterMillis a time of the {@link ProgressClock} at which Kafka had not acknowledged the record yet
+ * @param readMillis a time of that clock at which the job had read it
+ */
+public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis) {
+    private static final long NO_STAMP = -1;
+
+    /** A join takes such a record as it arrives. */
+    public static final SourceTime UNKNOWN = new SourceTime(NO_STAMP, WatermarkRule.NONE, WatermarkRule.NONE);
+
+    public static final int BYTES = 3 * Long.BYTES;
+
+    /** The job was not behind if it read a record within this long of the last time at which it had not been sent. */
+    public static final long PROMPT_MILLIS = 400;
+
+    /** Of two ranges that keep up, one may read this much later than the other. */
+    private static final long READ_JITTER_MILLIS = 100;
+
+    public static SourceTime readFrom(ByteBuffer in) {
+        return new SourceTime(in.getLong(), in.getLong(), in.getLong());
+    }
+
+    public ByteBuffer writeTo(ByteBuffer out) {
+        return out.putLong(stampMillis).putLong(sentAfterMillis).putLong(readMillis);
+    }
+
+    public boolean hasStamp() {
+        return stampMillis >= 0;
+    }
+
+    public boolean isPrompt() {
+        return readMillis <= sentAfterMillis + PROMPT_MILLIS;
+    }
+
+    public SourceTime withoutStamp() {
+        return new SourceTime(NO_STAMP, sentAfterMillis, readMillis);
+    }
+
+    /**
+     * Whether this record counts as sent after another that has a later timestamp. That is certain if the other had been read by then.
+     * Of two that were read promptly and at about the same time, it is assumed if their timestamps are too far apart to be true.
+     */
+    public boolean follows(long otherStampMillis, long otherReadMillis, boolean otherIsPrompt) {
+        if (otherReadMillis < sentAfterMillis) {
+            return true;
+        }
+        return isPrompt()
+                && otherIsPrompt
+                && otherReadMillis <= readMillis + READ_JITTER_MILLIS
+                && otherStampMillis - stampMillis > otherReadMillis - sentAfterMillis + ProgressClock.TOLERANCE_MILLIS;
+    }
+}
