@@ -82,8 +82,7 @@ public final class Flow<K, V> {
     public <N> KeyedFlow<N, V> keyBy(Function<? super V, ? extends N> newKey, Codec<N> keyCodec, Codec<V> codec) {
         Function<Sink<N, V>, Sink<K, V>> step =
                 sink -> (key, value, context) -> sink.accept(newKey.apply(value), value, context);
-        Feed<N, V> feed =
-                new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late, false);
+        Feed<N, V> feed = new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late, false);
         return new KeyedFlow<>(new Route<>(place.pipeline(), List.of(feed), null, keyCodec, codec), false);
     }
 

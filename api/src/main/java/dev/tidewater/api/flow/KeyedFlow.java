@@ -113,7 +113,14 @@ public final class KeyedFlow<K, V> {
         Name claimed = route.pipeline().claim(name);
         Branches<K, R> results = new Branches<>();
         TableJoin<K, V, T, R> operator = new TableJoin<>(
-                claimed, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, backdates, joiner, results);
+                claimed,
+                changes.valueCodec(),
+                changes.inTimeOrder,
+                timeField,
+                ordersTombstones,
+                backdates,
+                joiner,
+                results);
         Flow<K, R> joined = both.attach(claimed, operator, results, null);
         if (both.inTimeOrder) {
             table.needEveryChange();

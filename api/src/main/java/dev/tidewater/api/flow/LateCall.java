@@ -1,18 +1,18 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.InputRecord;
-import java.util.Optional;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import java.util.Optional;
 
 /**
  * The context in which a table's late change takes every branch of its stage, so that any of them can refuse it. Only a join with the

@@ -1,6 +1,5 @@
 package dev.tidewater.testkit.flow;
 
-import dev.tidewater.api.OutputRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BadRecordException;
@@ -8,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
