@@ -35,3 +35,8 @@ passed, and was cut short. The check now compares the values' lengths (`WholeRec
 
 ## What was kept
 The watch for late copies stays, since it reports the case that [remains](../../docs/guarantees.md#what-the-job-cannot-know).
+
+## Planted bugs that now name scripted tests
+Five planted bugs used to be caught by seeds of `OUTPUTS`. After this change `send-on-old-evidence` was missed by the first 100 seeds, and `forget-an-unanswered-batch` and
+`send-on-a-search-alone` by the first 61. The whole 2,000 were not tried. The likely cause is that a wipe now ends the connection that a faulty batch needs.
+Those three, `skip-while-a-batch-may-arrive` and `trust-a-floor-across-an-election` each name a test that fails with the bug and passes without it.

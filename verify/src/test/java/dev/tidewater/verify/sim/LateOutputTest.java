@@ -32,6 +32,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,15 @@ class LateOutputTest {
 
     @Test
     void aWorkerThatWasSuspendedRepeatsNothingInATopicThatTakesAnyStamp() {
+        assertNoRepeatInAnUnguardedTopicAfter(SimLoop::suspend);
+    }
+
+    @Test
+    void aWorkerThatWasPausedRepeatsNothingInATopicThatTakesAnyStamp() {
+        assertNoRepeatInAnUnguardedTopicAfter(SimLoop::pause);
+    }
+
+    private void assertNoRepeatInAnUnguardedTopicAfter(Function<SimLoop, Runnable> absence) {
         SimLoop zombieLoop = new SimLoop(world, "zombie");
         Ports zombiePorts = ports(zombieLoop);
         Publisher zombie = ownPublisher(zombiePorts, AbsenceProof.now(zombiePorts), UNFENCED);
@@ -113,7 +123,7 @@ class LateOutputTest {
         world.timeline().runFor(SECONDS);
         Commit second = commitOf(2, "second", end());
         zombie.wasUnfencedAt(AbsenceProof.now(zombiePorts));
-        Runnable wake = zombieLoop.suspend();
+        Runnable wake = absence.apply(zombieLoop);
 
         Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED)
                 .add(second);
