@@ -16,6 +16,14 @@ import dev.tidewater.codecs.JsonCodec;
 public final class Echo implements JobProvider {
     record Seen(long number, String value) {}
 
+    /** It is kcat's hash, as a job would bring one that Tidewater lacks. */
+    record OwnHash(String name) implements Partitioner {
+        @Override
+        public int hash(byte[] bytes, int offset, int length) {
+            return Partitioner.CRC32.hash(bytes, offset, length);
+        }
+    }
+
     private static final JsonCodec<Seen> JSON = JsonCodec.of(Seen.class);
     private static final ValueSpec<Seen> LAST = new ValueSpec<>("last", JSON);
 
@@ -26,7 +34,7 @@ public final class Echo implements JobProvider {
 
     @Override
     public Job job(Parameters parameters) {
-        return echo("piped", Partitioner.CRC32)
+        return echo("piped", new OwnHash("echo_crc"))
                 .then(echo("transacted", Partitioner.MURMUR2))
                 .then(echo("compacted", Partitioner.MURMUR2));
     }
@@ -42,6 +50,7 @@ public final class Echo implements JobProvider {
                 .takingTombstones()
                 .writing(echoes, copies)
                 .deadLetters("rejects")
+                .answering((_, state) -> JSON.encode(state.state(LAST).orElse(new Seen(0, ""))))
                 .process((key, value, context) -> {
                     Seen seen =
                             new Seen(context.state(LAST).orElse(new Seen(0, "")).number() + 1, value);

@@ -4,9 +4,11 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,15 @@ record Route<K, V>(
                 pipeline, both, null, keyCodec, Packing.either(requireValueCodec(), other.requireValueCodec(), sides));
     }
 
-    private List<String> senders() {
+    /** Whether all of a key's records, of both routes, come from that same key of one stage. */
+    boolean sharesKeyOrderWith(Route<K, ?> other) {
+        StagePlan<?, ?> stage = feeds.get(0).stage();
+        return stage.settings().partitioner() != Partitioner.NONE
+                && Stream.concat(feeds.stream(), other.feeds.stream())
+                        .allMatch(feed -> feed.keepsKey() && feed.stage().equals(stage));
+    }
+
+    List<String> senders() {
         return feeds.stream().map(feed -> feed.stage().settings().name()).toList();
     }
 

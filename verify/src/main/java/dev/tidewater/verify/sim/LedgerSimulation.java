@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.verify.sim.check.Audit;
+import dev.tidewater.verify.sim.check.ContainmentChecker;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.HealthChecker;
@@ -50,6 +51,7 @@ final class LedgerSimulation extends Simulation {
     private enum Story {
         WHOLE,
         OUTPUTS,
+        STALLS,
         OUTPUT_IDS,
         MAINTENANCE,
         WORKING_SETS
@@ -82,6 +84,11 @@ final class LedgerSimulation extends Simulation {
     /** Goes straight to the {@link OutputTrial}, which few seeds of the whole story reach. */
     static LedgerSimulation ofOutputs(long seed) {
         return new LedgerSimulation(seed, Story.OUTPUTS);
+    }
+
+    /** The same for the {@link StallTrial}. */
+    static LedgerSimulation ofStalls(long seed) {
+        return new LedgerSimulation(seed, Story.STALLS);
     }
 
     static LedgerSimulation ofOutputsWithIds(long seed) {
@@ -125,6 +132,7 @@ final class LedgerSimulation extends Simulation {
             case WHOLE -> playWhole();
             case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
             case MAINTENANCE -> playOnlyMaintenance();
+            case STALLS -> playOnlyStalls();
             case WORKING_SETS -> playOnlyFailovers();
         }
     }
@@ -133,6 +141,9 @@ final class LedgerSimulation extends Simulation {
         storm(scenario.stormNanos());
         calm();
         blackout();
+        if (world.dice().chance(0.05)) {
+            stallOutputs();
+        }
         if (world.dice().chance(0.15)) {
             loseRuns();
         }
@@ -157,6 +168,11 @@ final class LedgerSimulation extends Simulation {
     private void playOnlyOutputs() {
         comeToRest();
         harmOutputs();
+    }
+
+    private void playOnlyStalls() {
+        comeToRest();
+        stallOutputs();
     }
 
     /** A finisher trusts a floor only at the latest feature level, which some seeds have yet to reach. */
@@ -341,6 +357,13 @@ final class LedgerSimulation extends Simulation {
             case 1 -> losses.loseJournalWithItsWorkers(fences);
             default -> losses.loseControlLog(fences);
         }
+    }
+
+    private void stallOutputs() {
+        ContainmentChecker containment = new ContainmentChecker(scenario, oracle, exactlyOnce);
+        new StallTrial(world, scenario, cluster, senders, operator, progress, containment).play();
+        settleAndAudit();
+        progress.awaitCollection(fences, twins::runsInUse);
     }
 
     private void harmOutputs() {

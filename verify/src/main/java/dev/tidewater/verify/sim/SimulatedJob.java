@@ -9,6 +9,8 @@ enum SimulatedJob {
     LEDGER(LedgerSimulation::new),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
+    /** Some of the ledger's output partitions stall through moves and failovers, and all other results must come out meanwhile. */
+    STALLS(LedgerSimulation::ofStalls),
     /** The same with ids on the results, and a reader that drops repeats by them. */
     OUTPUT_IDS(LedgerSimulation::ofOutputsWithIds),
     /** The ledger's emptied outputs are restarted and reassigned while nodes fail, and no operator is needed. */
@@ -35,6 +37,10 @@ enum SimulatedJob {
     STOPPED_LEDGER(seed -> new SavedLedgerSimulation(seed, true)),
     /** The same for {@link #SAVED_ALARMS}. */
     STOPPED_ALARMS(seed -> new SavedAlarmsSimulation(seed, true)),
+    /** Events are joined with two tables, whose rows keep changing. */
+    JOINS(seed -> new JoinSimulation(seed, false)),
+    /** The same job is stopped at a savepoint, and its heir finds a backlog. */
+    STOPPED_JOINS(seed -> new JoinSimulation(seed, true)),
     /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
     TABLES(TableSimulation::new),
     /** A counting job whose input expires, loses its tail, is created again or gains partitions. */

@@ -80,12 +80,33 @@ class SimulationTest {
     }
 
     @Test
+    void aStalledPartitionDelaysOnlyItsOwnResultsThroughMovesAndFailovers() {
+        Campaign campaign = Campaign.run(SimulatedJob.STALLS, 1, 100, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void timersWindowsAndStagesGiveWhatOnePassOverTheLogGives() {
         Campaign campaign = Campaign.run(SimulatedJob.ALARMS, 1, 600, CORES, _ -> {});
 
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
+    }
+
+    @Test
+    void eachEventOfAJoinSeesTheRowsOfItsTime() {
+        for (SimulatedJob job : List.of(SimulatedJob.JOINS, SimulatedJob.STOPPED_JOINS)) {
+            Campaign campaign = Campaign.run(job, 1, job == SimulatedJob.JOINS ? 100 : 25, CORES, _ -> {});
+
+            assertThat(campaign.failures())
+                    .extracting(failed -> job + " seed " + failed.seed() + ": " + failed.failure())
+                    .isEmpty();
+            assertThat(Campaign.JOIN_MARKS).allMatch(mark -> campaign.coverage().count(mark) > 0);
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
@@ -30,6 +31,11 @@ import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.PlacementWatch;
+import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.JoinState;
+import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
@@ -60,6 +66,7 @@ public final class RangeProcessor {
     private final RangeState state;
     private final RangeCache cache;
     private final RangeKeys keys;
+    private final PlacementWatch placement;
     private final CallWindow window;
     private final LoadMeter load;
     private final Blockage blockage;
@@ -67,6 +74,8 @@ public final class RangeProcessor {
     private final ChangedCells changes;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
+    private final @Nullable InputProgress progress;
+    private final @Nullable JoinInput join;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -79,7 +88,12 @@ public final class RangeProcessor {
     private long stopOffset;
     private long stopWatermark;
 
-    RangeProcessor(TaskContext workshop, Checkpoint start, InputQueue input, RangeState state) {
+    RangeProcessor(
+            TaskContext workshop,
+            Checkpoint start,
+            InputQueue input,
+            RangeState state,
+            @Nullable InputProgress progress) {
         this.workshop = workshop;
         this.sealed = start;
         this.loop = workshop.facilities().ports().loop();
@@ -93,10 +107,13 @@ public final class RangeProcessor {
         this.state = state;
         this.cache = state.cache();
         this.changes = new ChangedCells(cache, workshop.draft());
-        this.timers = layout.hasTimers(partition)
-                ? new RangeTimers(workshop, start.range().slice(), cache, changes)
+        this.progress = progress;
+        this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
+        this.timers = layout.hasTimers(partition) || join != null
+                ? new RangeTimers(workshop, start.range().slice(), cache, changes, join)
                 : null;
         this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
+        this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
@@ -114,6 +131,11 @@ public final class RangeProcessor {
         return undeclared;
     }
 
+    /** Null unless its stage has a join or leads to one. */
+    public @Nullable InputProgress progress() {
+        return progress;
+    }
+
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
         if (input.isBlocked() || awaitsTables()) {
@@ -125,6 +147,9 @@ public final class RangeProcessor {
             long ageMillis = sentMillis < 0 ? 0 : loop.wallMillis() - sentMillis;
             workshop.pulse().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
             workshop.pulse().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
+        }
+        if (progress != null) {
+            workshop.stages().joins().beginTurn(progress);
         }
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
@@ -154,6 +179,9 @@ public final class RangeProcessor {
     void tick() {
         state.tick();
         load.tick(loop.nanos());
+        if (join != null && !stopped && join.tick(Objects.requireNonNull(timers).peek(), loop.nanos())) {
+            workshop.stages().joins().wantProgress();
+        }
         if (!input.isEmpty() && !blockage.isBlocked()) {
             workshop.facilities()
                     .pacer()
@@ -266,11 +294,16 @@ public final class RangeProcessor {
                 blockage.problem()
                         .or(input::problem)
                         .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
-                        .or(() -> looping.map(LoopingCall::problem)),
+                        .or(() -> looping.map(LoopingCall::problem))
+                        .or(this::joinProblem),
                 blockage.site().or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
                 input.reading());
+    }
+
+    private Optional<Problem> joinProblem() {
+        return join == null ? Optional.empty() : join.problem(workshop.stages().layout(), loop.nanos());
     }
 
     private Optional<Wait> waitsFor() {
@@ -282,6 +315,9 @@ public final class RangeProcessor {
         }
         if (window.awaited() != null) {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
+        }
+        if (join != null && (input.isEmpty() ? join.holdsEvents() : headAwaitsTable())) {
+            return Optional.of(Wait.TABLE);
         }
         if (!input.isEmpty()) {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
@@ -300,7 +336,11 @@ public final class RangeProcessor {
     }
 
     private long nowMillis() {
-        return workshop.stages().clock().nowMillis();
+        return timers == null ? 0 : timers.nowMillis();
+    }
+
+    private boolean headAwaitsTable() {
+        return join != null && join.keepsHeadWaiting(loop.nanos(), workshop.inputs());
     }
 
     private long position() {
@@ -317,13 +357,13 @@ public final class RangeProcessor {
         if (blockage.isResting()) {
             return false;
         }
-        long wallMillis = timers == null ? 0 : nowMillis();
+        long wallMillis = nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
-            long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
+            long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
             boolean timersFirst = timers != null
                     && timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
                     && timers.mayBeDue(window.watermark(), nowMillis);
-            if (!timersFirst && input.isEmpty()) {
+            if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
                 break;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.
@@ -393,6 +433,7 @@ public final class RangeProcessor {
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
+            placement.onPlaced();
             window.endTurn(key, false);
         }
         return done;
@@ -430,7 +471,13 @@ public final class RangeProcessor {
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
-        return input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
+        boolean rejected =
+                input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
+        if (rejected) {
+            placement.onMisplaced(
+                    batch.records(), index, siteOfHead().partition().index());
+        }
+        return rejected;
     }
 
     /** Returns whether to go on. */
@@ -455,13 +502,18 @@ public final class RangeProcessor {
                 return false;
             }
             case Outcome.Rejected(String reason) -> {
-                if (!rejects.add(due.get(), input.position(), reason)) {
+                Optional<JoinState.HeldEvent> held = window.headCall().releasedEvent();
+                boolean isSetAside = held.isPresent()
+                        ? rejects.add(key.bytes(), held.get(), reason)
+                        : rejects.add(due.get(), input.position(), reason);
+                if (!isSetAside) {
                     return block(
                             siteOf(due.get()),
                             timer + " failed (" + reason + ") and no dead-letter topic can take it",
                             null);
                 }
                 own.onFired(key, due.get());
+                held.ifPresent(_ -> accept(key));
             }
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
@@ -478,7 +530,8 @@ public final class RangeProcessor {
         if (skip.isEmpty()) {
             return blockOnHang(site);
         }
-        if (skip.get().deadLetter() && !rejects.add(due, input.position(), Skips.REASON)) {
+        Optional<JoinTimer> ofJoin = JoinTimer.of(due.timer());
+        if (skip.get().deadLetter() && ofJoin.isEmpty() && !rejects.add(due, input.position(), Skips.REASON)) {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         window.skip(due);
@@ -487,6 +540,7 @@ public final class RangeProcessor {
         Optional.ofNullable(
                         workshop.stages().of(sealed.range().partition()).stage().onTimer())
                 .flatMap(function -> function.successorOf(due.timer()))
+                .or(() -> ofJoin.map(timer -> timer.afterSkip(skip.get().deadLetter())))
                 .ifPresent(next -> own.write(key, next, true, Optional.empty()));
         skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
         return true;

@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.protocol.VerdictReport;
@@ -19,12 +20,15 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.RecentFences;
+import dev.tidewater.engine.worker.commit.InheritedOutputs;
 import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * WAITING   → OPEN       every predecessor is closed
  * OPEN      → RELEASING  the grant names successors; it processes nothing more
  * RELEASING → RELEASED   its keys have no request open, and its last checkpoint is sealed in a commit
- * RELEASED  → CLOSED     that commit counts and the outputs up to it are published; successors are told
+ * RELEASED  → CLOSED     that commit counts; successors are told, and which of its outputs are still pending
  * </pre>
  */
 public final class RangeTask implements Participant {
@@ -48,7 +52,7 @@ public final class RangeTask implements Participant {
     private static final int LAG_OF_A_BACKLOG = 4096;
 
     /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
-    public record Handed(Checkpoint closing, Optional<Long> fencedNanos) {}
+    public record Handed(Checkpoint closing, Optional<Long> fencedNanos, List<PendingOutputs> pendingOutputs) {}
 
     private enum Phase {
         WAITING,
@@ -66,6 +70,7 @@ public final class RangeTask implements Participant {
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
+    private @Nullable InputProgress progress;
 
     /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
     private UsedTimes usedTimes = new UsedTimes(Long.MAX_VALUE);
@@ -120,6 +125,7 @@ public final class RangeTask implements Participant {
                 witness(CoverageMark.CLOSING_CAME_BY_CONTROLLER);
             }
             noteFences(closings, handovers);
+            inheritOutputs(closings, handovers);
             begin(workshop.inputs()
                     .layout()
                     .startOf(grant.epoch(), grant.range(), closings)
@@ -191,10 +197,12 @@ public final class RangeTask implements Participant {
     }
 
     @Override
-    public void close() {
-        phase = Phase.CLOSED;
+    public void handOver(List<PendingOutputs> pending) {
         Checkpoint closing = checkpoint();
-        log.released(grant, closing);
+        if (phase != Phase.CLOSED) {
+            phase = Phase.CLOSED;
+            log.released(grant, closing);
+        }
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
@@ -205,8 +213,8 @@ public final class RangeTask implements Participant {
                                 new Message.Handover(
                                         workshop.facilities().instance(),
                                         closing,
-                                        workshop.services().fences().sinceMillis(grant.range()))));
-        workshop.reportSoon().run();
+                                        workshop.services().fences().sinceMillis(grant.range()),
+                                        pending)));
     }
 
     /** The controller has no more use for it. */
@@ -243,10 +251,12 @@ public final class RangeTask implements Participant {
         return phase == Phase.CLOSED ? restate() : Optional.empty();
     }
 
+    @Override
     public Epoch epoch() {
         return grant.epoch();
     }
 
+    @Override
     public Range range() {
         return grant.range();
     }
@@ -296,8 +306,9 @@ public final class RangeTask implements Participant {
     }
 
     private Optional<WatermarkRule> newWatermarkRule() {
+        Frontier.Reader reader = progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY;
         return workshop.stages()
-                .newWatermarkRule(range().partition(), workshop.committer()::counted, this::watched, usedTimes);
+                .newWatermarkRule(range().partition(), workshop.committer()::counted, this::watched, usedTimes, reader);
     }
 
     private Stream<HungCall> inquiries() {
@@ -322,6 +333,15 @@ public final class RangeTask implements Participant {
         workshop.services().lease().onBegun();
     }
 
+    private void inheritOutputs(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
+        InheritedOutputs inherited = workshop.committer().outputs().inherited();
+        for (Checkpoint closing : closings) {
+            Handed handed = handovers.get(closing.epoch());
+            List<PendingOutputs> pending = handed == null ? inherited.listedThrough(closing) : handed.pendingOutputs();
+            inherited.onBegun(range(), pending, workshop.draft().number());
+        }
+    }
+
     private Checkpoint checkpoint() {
         boolean isReleased = phase == Phase.RELEASED || phase == Phase.CLOSED;
         return processor().checkpoint().withRequestMillis(isReleased ? closingRequestMillis : requestMillis());
@@ -343,9 +363,12 @@ public final class RangeTask implements Participant {
                     .max()
                     .orElse(start.offset()));
         }
+        progress = workshop.stages()
+                .joins()
+                .newProgress(input, workshop.facilities().ports().witness());
         input.start(start, newWatermarkRule());
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
-        processor = new RangeProcessor(workshop, start, input, state);
+        processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
