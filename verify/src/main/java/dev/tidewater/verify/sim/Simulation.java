@@ -2,14 +2,13 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.LevelChange;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.function.Function;
 
 /** One seed's run of some job. The order in which its parts are made is part of what the seed means, since many fork the dice. */
 abstract class Simulation {
-    private static final int SEEDS_PER_RAISE = 5;
-
     final long seed;
     final Scenario scenario;
     final World world;
@@ -22,7 +21,7 @@ abstract class Simulation {
         Dice dice = new Dice(seed).fork();
         this.seed = seed;
         this.scenario = draw.apply(dice.fork());
-        this.world = World.create(dice, seed % SEEDS_PER_RAISE == SEEDS_PER_RAISE - 1);
+        this.world = World.create(dice, LevelChange.ofSeed(seed));
     }
 
     /** Throws a {@code Violation} if a promise is broken. */

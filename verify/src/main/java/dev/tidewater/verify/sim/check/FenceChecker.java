@@ -43,6 +43,7 @@ public final class FenceChecker implements SimPartition.Observer {
 
     private final Coverage coverage;
     private final OwnershipChecker ownership;
+    private final LevelChecker levels = new LevelChecker();
     private final Map<Term, Life> lives = new HashMap<>();
     private final Map<Integer, Life> lastInJournal = new HashMap<>();
     private Consumer<ControlEvent> listener = _ -> {};
@@ -131,6 +132,7 @@ public final class FenceChecker implements SimPartition.Observer {
         if (event instanceof ControlEvent.JournalChosen) {
             lastInJournal.clear();
         }
+        levels.onDecision(event);
         ownership.onDecision(event);
         listener.accept(event);
     }

@@ -25,6 +25,7 @@ import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimNetwork;
 import dev.tidewater.verify.sim.ports.SimStore;
 import dev.tidewater.verify.sim.ports.SimTasks;
+import dev.tidewater.verify.sim.world.LevelChange;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
@@ -114,8 +115,10 @@ public final class Cluster {
         for (int i = 1; i <= scenario.controllers(); i++) {
             controllers.add(new Machine(world, "c" + i, null));
         }
-        if (world.raisesLevel()) {
-            levels.raiseWithin(scenario.stormNanos() / 2, this::connect);
+        switch (world.levelChange()) {
+            case NONE -> {}
+            case RAISE -> levels.raiseWithin(scenario.stormNanos() / 2, this::connect);
+            case ROLLOUT -> new Rollout(world, this, levels).startWithin(scenario.stormNanos() / 2);
         }
     }
 
@@ -173,6 +176,11 @@ public final class Cluster {
         });
     }
 
+    void restart(Machine machine) {
+        machine.kill();
+        boot(machine);
+    }
+
     private Network overheard(Machine controller, Network endpoint) {
         return new Wiretap(endpoint, message -> eavesdroppers.forEach(it -> it.accept(controller, message)));
     }
@@ -215,6 +223,10 @@ public final class Cluster {
         worker.introduce(Code.of(build.job(), build.name(), List.of()), why -> {
             if (hasServed.get()) {
                 throw new Violation("P5", machine + " had been at work, and gave up with an error: " + why);
+            }
+            if (world.levelChange() == LevelChange.ROLLOUT && Rollout.isRefusalOfOlderBuild(why)) {
+                loop.run(() -> restart(machine));
+                return;
             }
             build.onUnfit().accept(why);
             loop.run(machine::retire);

@@ -1,20 +1,16 @@
 package dev.tidewater.verify.sim.world;
 
-/**
- * What every part of one run shares.
- *
- * @param raisesLevel whether the job starts at feature level 0, and is raised in the storm
- */
-public record World(Timeline timeline, Dice dice, Weather weather, Coverage coverage, boolean raisesLevel) {
+/** What every part of one run shares. */
+public record World(Timeline timeline, Dice dice, Weather weather, Coverage coverage, LevelChange levelChange) {
     public static final long LONGEST_DELAY_NANOS = 8 * Timeline.SECONDS;
 
     public static World create(Dice dice) {
-        return create(dice, false);
+        return create(dice, LevelChange.NONE);
     }
 
-    public static World create(Dice dice, boolean raisesLevel) {
+    public static World create(Dice dice, LevelChange levelChange) {
         Coverage coverage = new Coverage();
-        return new World(new Timeline(), dice, new Weather(dice, coverage), coverage, raisesLevel);
+        return new World(new Timeline(), dice, new Weather(dice, coverage), coverage, levelChange);
     }
 
     /** The time that one hop takes on a healthy network. It varies enough to reorder what is sent together. */
