@@ -10,7 +10,7 @@ set -euo pipefail
 
 [ $# -ge 2 ] || { sed -n '5s/^# */usage: /p' "$0" >&2; exit 2; }
 earlier=$(cd "$1" && pwd)/tidewater level=$2 replace=roll seconds=240
-[ "${3:-}" != --all-at-once ] || replace=kill_all seconds=120
+[ "${3:-}" != --all-at-once ] || replace=kill_all
 this=$(cd "$(dirname "$0")/.." && pwd)/tidewater
 dir=$(mktemp -d)
 kafka=127.0.0.1:17000 urls=http://127.0.0.1:17101,http://127.0.0.1:17102
@@ -119,10 +119,11 @@ if [ $replace = roll ]; then
   track refused timeout 60 "$earlier" worker "${shared[@]}" --id=late "--dir=$dir/late" || true
   grep 'supports feature level' "$dir/refused.log" || fail "an earlier worker was not refused"
 fi
-[ $SECONDS -lt $load_ends ] || fail "the load ended before the upgrade did"
+upgrade_ended=$SECONDS
 
 wait $checker || fail "the checker objects"
 tail -n 40 "$dir/checker.log"
+[ $upgrade_ended -lt $load_ends ] || fail "the load ended before the upgrade did"
 trap - EXIT
 stop_all
 rm -rf "$dir"

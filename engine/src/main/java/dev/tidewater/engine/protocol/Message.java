@@ -15,7 +15,8 @@ import java.util.Optional;
 
 /** Everything that crosses the network. */
 public sealed interface Message {
-    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 9);
+    /** Builds that differ in this version cannot be upgraded a node at a time. Gate a change on a {@link Feature} instead. */
+    WireFormat<Message> FORMAT = WireFormat.sent(Message.class, 9);
 
     /**
      * The sender's job, on all that a controller would otherwise take from anybody. A client that is no node

@@ -16,13 +16,19 @@ public final class WireFormat<T> {
         void rewrite(ByteReader in, ByteWriter out);
     }
 
+    private enum Kind {
+        STORED,
+        LEVELED,
+        SENT
+    }
+
     private static final String RUN_LATER_RELEASE = "A later release of Tidewater wrote it, so run that release";
 
     private final Class<T> type;
     private final int version;
     private final Shape shape;
     private final Map<Integer, Upgrade> upgrades;
-    private final boolean isLeveled;
+    private final Kind kind;
 
     public WireFormat(Class<T> type, int version) {
         this(type, version, Map.of());
@@ -30,11 +36,11 @@ public final class WireFormat<T> {
 
     /** @param upgrades by the earlier version that each reads; any other version is refused */
     public WireFormat(Class<T> type, int version, Map<Integer, Upgrade> upgrades) {
-        this(type, version, upgrades, false);
+        this(type, version, upgrades, Kind.STORED);
     }
 
-    private WireFormat(Class<T> type, int version, Map<Integer, Upgrade> upgrades, boolean isLeveled) {
-        this.isLeveled = isLeveled;
+    private WireFormat(Class<T> type, int version, Map<Integer, Upgrade> upgrades, Kind kind) {
+        this.kind = kind;
         this.upgrades = upgrades;
         this.type = type;
         this.version = version;
@@ -43,7 +49,12 @@ public final class WireFormat<T> {
 
     /** A format that has this version at level 0, and one more at each later level. Every later build reads them all. */
     public static <T> WireFormat<T> leveled(Class<T> type, int version, Map<Integer, Upgrade> upgrades) {
-        return new WireFormat<>(type, version, upgrades, true);
+        return new WireFormat<>(type, version, upgrades, Kind.LEVELED);
+    }
+
+    /** A format that only passes between running nodes. */
+    public static <T> WireFormat<T> sent(Class<T> type, int version) {
+        return new WireFormat<>(type, version, Map.of(), Kind.SENT);
     }
 
     public byte[] encode(T value) {
@@ -86,7 +97,7 @@ public final class WireFormat<T> {
 
     private T read(ByteReader in) {
         int found = in.readByte();
-        int level = isLeveled ? Math.max(0, found - version) : 0;
+        int level = kind == Kind.LEVELED ? Math.max(0, found - version) : 0;
         if (level > FeatureLevels.OF_THIS_BUILD.max()) {
             throw new UnsupportedFormatException(
                     "a %s has format %d, which is feature level %d, but this build supports %s. %s"
@@ -108,16 +119,22 @@ public final class WireFormat<T> {
     private ByteReader upgrade(int found, ByteReader in) {
         Upgrade upgrade = upgrades.get(found);
         if (upgrade == null) {
-            String advice = found < version
-                    ? "An earlier release of Tidewater wrote it. To move a job to this release, take a savepoint with"
-                            + " the earlier one, and start a new job from that savepoint"
-                    : RUN_LATER_RELEASE;
             throw new UnsupportedFormatException("a %s has format %d, but this build reads format %d. %s"
-                    .formatted(type.getSimpleName(), found, version, advice));
+                    .formatted(type.getSimpleName(), found, version, adviceFor(found)));
         }
         ByteWriter out = new ByteWriter(in.remaining());
         upgrade.rewrite(in, out);
         return new ByteReader(out.array(), 0, out.size());
+    }
+
+    private String adviceFor(int found) {
+        if (kind == Kind.SENT) {
+            return "Its sender's build of Tidewater cannot talk to this one. Stop all nodes, and start them on one build";
+        }
+        return found < version
+                ? "An earlier release of Tidewater wrote it. To move a job to this release, take a savepoint with"
+                        + " the earlier one, and start a new job from that savepoint"
+                : RUN_LATER_RELEASE;
     }
 
     private static int checksum(byte[] bytes, int offset, int length) {

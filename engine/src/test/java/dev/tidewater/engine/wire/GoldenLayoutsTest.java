@@ -13,6 +13,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
@@ -123,6 +124,14 @@ class GoldenLayoutsTest {
         assertThatThrownBy(() -> JournalRecord.FORMAT.decodeIfOurs(fence, 0, fence.length))
                 .isInstanceOf(UnsupportedFormatException.class)
                 .hasMessageContaining("take a savepoint with the earlier one");
+    }
+
+    @Test
+    void aMessageOfF82a90beIsRefusedWithTheAdviceToRunOneBuild() {
+        byte[] message = WireFormat.sent(Message.class, 8).encode(new Message.Unfit(1, "why"));
+
+        assertThatThrownBy(() -> Message.FORMAT.decode(message))
+                .hasMessageContainingAll("has format 8, but this build reads format 9", "start them on one build");
     }
 
     private static void requireName(Timer timer, String golden) {
