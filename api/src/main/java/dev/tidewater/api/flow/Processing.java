@@ -1,11 +1,13 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
@@ -14,6 +16,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.GuardedTimers;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +142,16 @@ final class Processing<K, V, R> implements Operator<K, V> {
         @Override
         public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
             plain.emit(output, key, value);
+        }
+
+        @Override
+        public <OK, OV> void emit(Output<OK, OV> output, OutputRecord<OK, OV> record) {
+            plain.emit(output, record);
+        }
+
+        @Override
+        public Optional<InputRecord> inputRecord() {
+            return plain.inputRecord();
         }
 
         @Override

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -31,5 +32,10 @@ record VersionedText(int version) implements Codec<String> {
     @Override
     public Set<String> olderFormats() {
         return IntStream.range(1, version).mapToObj(older -> "text/" + older).collect(toSet());
+    }
+
+    @Override
+    public Map<String, String> examples() {
+        return Map.of("word", "tea");
     }
 }
