@@ -2,15 +2,14 @@
 # Upgrades a metering job from an earlier build to this one, a node at a time, while 'tidewater chaos' loads, reads, rescales and
 # checks it. It goes forward, back, and forward again with SIGKILL. Then it raises the feature level, and has an earlier worker refused.
 #
-#   verify/rolling-upgrade.sh EARLIER_DISTRIBUTION ITS_FEATURE_LEVEL [--all-at-once]
+#   verify/rolling-upgrade.sh EARLIER_DISTRIBUTION [ITS_FEATURE_LEVEL]
 #
-# With --all-at-once, which f82a90be needs, each step kills all nodes together. It takes up to five minutes,
+# The builds must talk to each other, which f82a90be and this one do not. It takes seven minutes,
 # and the ports 17000 to 17199 of the loopback address.
 set -euo pipefail
 
-[ $# -ge 2 ] || { sed -n '5s/^# */usage: /p' "$0" >&2; exit 2; }
-earlier=$(cd "$1" && pwd)/tidewater level=$2 replace=roll seconds=240
-[ "${3:-}" != --all-at-once ] || replace=kill_all
+[ $# -ge 1 ] || { sed -n '5s/^# */usage: /p' "$0" >&2; exit 2; }
+earlier=$(cd "$1" && pwd)/tidewater level=${2:-0}
 this=$(cd "$(dirname "$0")/.." && pwd)/tidewater
 dir=$(mktemp -d)
 kafka=127.0.0.1:17000 urls=http://127.0.0.1:17101,http://127.0.0.1:17102
@@ -82,20 +81,6 @@ roll() {
   done
 }
 
-kill_all() {
-  local build=$1 node pid pids=()
-  for node in "${nodes[@]}"; do
-    await is_ready "$node"
-    pids+=("$(<"$dir/$node.pid")")
-  done
-  for node in "${nodes[@]}"; do echo "$build" >"$dir/$node.build"; done
-  kill -9 "${pids[@]}"
-  for pid in "${pids[@]}"; do await has_ended "$pid"; done
-  for node in "${nodes[@]}"; do await is_ready "$node"; done
-  echo "${SECONDS}s: all nodes run $build"
-  sleep 5
-}
-
 trap stop_all EXIT
 track broker "$this" broker "--dir=$dir/kafka" --port=17000 --controller-port=17001 &
 for node in "${nodes[@]}"; do
@@ -104,26 +89,23 @@ for node in "${nodes[@]}"; do
 done
 for node in "${nodes[@]}"; do await is_ready "$node"; done
 "$earlier" rescale 3 "--url=$urls"
-track checker "$earlier" chaos "--bootstrap=$kafka" "--url=$urls" "--duration=${seconds}s" --min-workers=2 --max-workers=3 "--dir=$dir/record" &
+track checker "$this" chaos "--bootstrap=$kafka" "--url=$urls" --duration=5m --min-workers=2 --max-workers=3 "--dir=$dir/record" &
 checker=$!
-load_ends=$((SECONDS + seconds))
+load_ends=$((SECONDS + 300))
 sleep 10
 
-$replace "$this" TERM
-$replace "$earlier" TERM
-$replace "$this" KILL
+roll "$this" TERM
+roll "$earlier" TERM
+roll "$this" KILL
 await "$this" raise-feature-level --yes "--url=$urls"
 await is_at_latest_level
 echo "${SECONDS}s: the level is raised"
-if [ $replace = roll ]; then
-  track refused timeout 60 "$earlier" worker "${shared[@]}" --id=late "--dir=$dir/late" || true
-  grep 'supports feature level' "$dir/refused.log" || fail "an earlier worker was not refused"
-fi
-upgrade_ended=$SECONDS
+track refused timeout 60 "$earlier" worker "${shared[@]}" --id=late "--dir=$dir/late" || true
+grep 'supports feature level' "$dir/refused.log" || fail "an earlier worker was not refused"
+[ $SECONDS -lt $load_ends ] || fail "the load ended before the upgrade did"
 
 wait $checker || fail "the checker objects"
 tail -n 40 "$dir/checker.log"
-[ $upgrade_ended -lt $load_ends ] || fail "the load ended before the upgrade did"
 trap - EXIT
 stop_all
 rm -rf "$dir"
