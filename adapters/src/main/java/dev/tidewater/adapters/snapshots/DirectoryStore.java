@@ -2,6 +2,7 @@ package dev.tidewater.adapters.snapshots;
 
 import dev.tidewater.adapters.disk.OpenFiles;
 import dev.tidewater.engine.port.Disk;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,10 @@ import java.util.stream.Stream;
  * the worker's file.
  */
 final class DirectoryStore implements OpenStore {
+    private interface Content {
+        void writeTo(Path file) throws IOException;
+    }
+
     /** Short, because the node that deletes an object is seldom the one that has it open. */
     private static final Duration KEEP_OPEN = Duration.ofSeconds(5);
 
@@ -51,12 +56,23 @@ final class DirectoryStore implements OpenStore {
 
     @Override
     public void upload(String name, Disk disk, long size) throws IOException {
+        create(name, partial -> copy(disk, name, size, partial));
+    }
+
+    /** The file system shares the blocks or copies them on its server, if it can. A link would share any later damage too. */
+    @Override
+    public void copy(String from, String to, long size) throws IOException {
+        requireSize(from, size);
+        create(to, partial -> transfer(objects.path(from), size, partial));
+    }
+
+    private void create(String name, Content content) throws IOException {
         Path object = objects.path(name);
         // Whoever empties the directory takes this with it.
         createDurably(uploads);
         Path partial = uploads.resolve(UUID.randomUUID().toString());
         try {
-            copy(disk, name, size, partial);
+            content.writeTo(partial);
             Files.move(partial, object, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(partial);
@@ -129,6 +145,19 @@ final class DirectoryStore implements OpenStore {
                 while (part.hasRemaining()) {
                     out.write(part);
                 }
+            }
+            out.force(true);
+        }
+    }
+
+    private static void transfer(Path source, long size, Path target) throws IOException {
+        try (FileChannel in = FileChannel.open(source, StandardOpenOption.READ);
+                FileChannel out = FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            while (out.position() < size) {
+                if (in.transferTo(out.position(), Math.min(SYNC_EVERY_BYTES, size - out.position()), out) == 0) {
+                    throw new EOFException(source + " was cut short while it was being copied");
+                }
+                out.force(false);
             }
             out.force(true);
         }

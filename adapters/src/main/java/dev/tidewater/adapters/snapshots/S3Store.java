@@ -40,6 +40,9 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 final class S3Store implements OpenStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
     private static final long PART_BYTES = 32 << 20;
+    /** The most that S3 copies in one request. */
+    private static final long MAX_COPY_BYTES = 5L << 30;
+
     private static final int MAX_PARTS = 10_000;
     private static final int MAX_DELETIONS = 1_000;
 
@@ -83,6 +86,16 @@ final class S3Store implements OpenStore {
                 "upload",
                 name,
                 () -> size <= PART_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
+    }
+
+    @Override
+    public void copy(String from, String to, long size) throws IOException {
+        if (size > MAX_COPY_BYTES) {
+            copyFrom(this, from, to, size);
+            return;
+        }
+        requireSize(from, size);
+        call(writes, "copy " + from + " to", to, () -> copyWhole(from, to, size));
     }
 
     @Override
@@ -218,6 +231,16 @@ final class S3Store implements OpenStore {
                                 .key(keyPrefix + name)
                                 .overrideConfiguration(within(writes, size)),
                         body(disk, name, 0, size))
+                .eTag();
+    }
+
+    private String copyWhole(String from, String to, long size) {
+        return s3.copyObject(request -> request.sourceBucket(bucket)
+                        .sourceKey(keyPrefix + from)
+                        .destinationBucket(bucket)
+                        .destinationKey(keyPrefix + to)
+                        .overrideConfiguration(within(writes, size)))
+                .copyObjectResult()
                 .eTag();
     }
 

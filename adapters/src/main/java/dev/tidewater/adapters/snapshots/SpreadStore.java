@@ -24,6 +24,15 @@ final class SpreadStore implements OpenStore {
     }
 
     @Override
+    public void copy(String from, String to, long size) throws IOException {
+        if (holder(from).equals(holder(to))) {
+            holder(to).copy(from, to, size);
+        } else {
+            holder(to).copyFrom(holder(from), from, to, size);
+        }
+    }
+
+    @Override
     public byte[] read(String name, long position, int length) throws IOException {
         return holder(name).read(name, position, length);
     }

@@ -10,6 +10,32 @@ public interface ObjectStore {
     /** Copies the first bytes of the local file of this name. The object appears whole, and durably by the return. */
     void upload(String name, Disk disk, long size) throws IOException;
 
+    /**
+     * Copies a whole object of this length to another name, on the server's side where the store can. The copy appears whole, is
+     * durable by the return, and outlives the original. It fails if the original is missing or has another length.
+     */
+    default void copy(String from, String to, long size) throws IOException {
+        copyFrom(this, from, to, size);
+    }
+
+    /** The same from any store, with the bytes passing through this process. */
+    default void copyFrom(ObjectStore source, String from, String to, long size) throws IOException {
+        source.requireSize(from, size);
+        upload(to, new StoredObject(source, from, size), size);
+    }
+
+    /** Fails unless the object exists and has this length. */
+    default void requireSize(String name, long size) throws IOException {
+        OptionalLong found = size(name);
+        if (found.isEmpty()) {
+            throw new IOException("the store " + location() + " does not have " + name);
+        }
+        if (found.getAsLong() != size) {
+            throw new IOException(
+                    "%s in the store %s has %d bytes, not %d".formatted(name, location(), found.getAsLong(), size));
+        }
+    }
+
     /** Reads exactly this many bytes, or fails. */
     byte[] read(String name, long position, int length) throws IOException;
 

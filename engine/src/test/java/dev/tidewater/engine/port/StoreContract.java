@@ -69,6 +69,34 @@ public abstract class StoreContract {
     }
 
     @Test
+    void aCopyOutlivesItsOriginal() throws IOException {
+        byte[] bytes = upload("original", (9 << 20) + 5);
+        List<String> copies = List.of("copy-1", "copy-2", "copy-3");
+        store.copy("original", "copy-1", bytes.length);
+        store.copy("original", "copy-2", bytes.length);
+        store.copyFrom(connect(), "original", "copy-3", bytes.length);
+        store.delete("original");
+
+        assertThat(store.list("")).isEqualTo(copies);
+        for (String copy : copies) {
+            assertThat(Arrays.equals(store.read(copy, 0, bytes.length), bytes)).isTrue();
+        }
+    }
+
+    @Test
+    void anObjectThatIsMissingOrOfAnotherLengthIsNotCopied() throws IOException {
+        upload("short", 10);
+
+        assertThatIOException()
+                .isThrownBy(() -> store.copy("absent", "copy", 10))
+                .withMessageContaining("absent");
+        assertThatIOException()
+                .isThrownBy(() -> store.copy("short", "copy", 11))
+                .withMessageContaining("has 10 bytes, not 11");
+        assertThat(store.list("")).containsExactly("short");
+    }
+
+    @Test
     void listsByPrefixAndDeletes() throws IOException {
         for (String name : List.of("a-1", "a-2", "a-3", "b-1")) {
             upload(name, 10);

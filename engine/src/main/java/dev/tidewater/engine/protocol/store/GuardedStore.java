@@ -33,6 +33,10 @@ final class GuardedStore implements ObjectStore {
         }
     }
 
+    private interface Write {
+        void run() throws IOException;
+    }
+
     private final ObjectStore store;
     private final PlaceWatch place;
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
@@ -170,9 +174,18 @@ final class GuardedStore implements ObjectStore {
         return new IOException(why);
     }
 
-    /** A mount can change during an upload. It would have to change twice for the marker and then the object to be found. */
     @Override
     public void upload(String name, Disk disk, long size) throws IOException {
+        write("an upload", name, size, () -> store.upload(name, disk, size));
+    }
+
+    @Override
+    public void copy(String from, String to, long size) throws IOException {
+        write("a copy", to, size, () -> store.copy(from, to, size));
+    }
+
+    /** A mount can change during a write. It would have to change twice for the marker and then the object to be found. */
+    private void write(String what, String name, long size, Write write) throws IOException {
         if (mismatch.isPresent()) {
             verify();
         }
@@ -181,8 +194,8 @@ final class GuardedStore implements ObjectStore {
                     "the store " + location()
                             + " may be a copy, since no controller has been able to write to the job's own since this worker joined");
         }
-        track("an upload", size, () -> {
-            store.upload(name, disk, size);
+        track(what, size, () -> {
+            write.run();
             return Result.Done.DONE;
         });
         verify();

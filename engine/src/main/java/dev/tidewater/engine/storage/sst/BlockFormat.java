@@ -11,7 +11,7 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * How a block lies in a file: {@code PLAIN, content, checksum} or {@code LZ4, content length, compressed, checksum}.
- * The checksum also covers the run's name and the block's position, so good bytes in the wrong place fail too. No kind
+ * The checksum also covers the file's {@linkplain SstFile#id id} and the block's position, so good bytes in the wrong place fail too. No kind
  * is zero, so a hole in a sparse copy never passes.
  */
 final class BlockFormat {
@@ -25,42 +25,42 @@ final class BlockFormat {
     private BlockFormat() {}
 
     /** Appends a block that will lie at this position of the run. */
-    static void writePlain(ByteWriter content, ByteWriter out, String run, long position) {
+    static void writePlain(ByteWriter content, ByteWriter out, String id, long position) {
         int start = out.size();
         out.writeByte(PLAIN).write(content.array(), 0, content.size());
-        out.writeInt(checksum(run, position, out.array(), start, out.size() - start));
+        out.writeInt(checksum(id, position, out.array(), start, out.size() - start));
     }
 
     /** Appends nothing and returns false if less than a quarter is saved, which would not pay for slower reads. */
-    static boolean writeCompressed(ByteWriter content, ByteWriter out, String run, long position) {
+    static boolean writeCompressed(ByteWriter content, ByteWriter out, String id, long position) {
         byte[] compressed = CODEC.fastCompressor().compress(content.array(), 0, content.size());
         if (compressed.length > content.size() - content.size() / 4) {
             return false;
         }
         int start = out.size();
         out.writeByte(LZ4).writeVarLong(content.size()).write(compressed);
-        out.writeInt(checksum(run, position, out.array(), start, out.size() - start));
+        out.writeInt(checksum(id, position, out.array(), start, out.size() - start));
         return true;
     }
 
     /** Decodes an array that is exactly one block. */
-    static Block read(byte[] bytes, String run, long position) {
-        return read(bytes, 0, bytes.length, run, position);
+    static Block read(byte[] bytes, String id, long position) {
+        return read(bytes, 0, bytes.length, id, position);
     }
 
-    static void verify(byte[] bytes, int offset, int length, String run, long position) {
+    static void verify(byte[] bytes, int offset, int length, String id, long position) {
         int checked = length - Integer.BYTES;
         if (checked < 1 || length > bytes.length - offset) {
             throw new MalformedException("the block at " + position + " is cut short");
         }
         int expected = new ByteReader(bytes, offset + checked, Integer.BYTES).readInt();
-        if (checksum(run, position, bytes, offset, checked) != expected) {
+        if (checksum(id, position, bytes, offset, checked) != expected) {
             throw new MalformedException("the block at " + position + " fails its checksum");
         }
     }
 
-    static Block read(byte[] bytes, int offset, int length, String run, long position) {
-        verify(bytes, offset, length, run, position);
+    static Block read(byte[] bytes, int offset, int length, String id, long position) {
+        verify(bytes, offset, length, id, position);
         ByteReader in = new ByteReader(bytes, offset, length - Integer.BYTES);
         return switch (in.readByte()) {
             case PLAIN -> new Block(bytes, in.position(), in.remaining());
@@ -85,9 +85,9 @@ final class BlockFormat {
         return new Block(content, 0, length);
     }
 
-    static int checksum(String run, long position, byte[] bytes, int offset, int length) {
+    static int checksum(String id, long position, byte[] bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
-        crc.update(run.getBytes(StandardCharsets.UTF_8));
+        crc.update(id.getBytes(StandardCharsets.UTF_8));
         crc.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
         crc.update(bytes, offset, length);
         return (int) crc.getValue();

@@ -100,6 +100,7 @@ final class BlockWriter {
         endSegment();
         segments.drainTo(block.writeByte(Root.FORMAT));
         names.writeTo(block.write(indexLengths.toArray()));
+        Root.writeId(name, block);
         int rootSize = emit(false);
         flush();
         return Optional.of(new SstFile(name, writtenBytes, rootSize, slice, family, cellCount, deletionCount));

@@ -13,7 +13,7 @@ public record Damage(
     public boolean isIn(SstVerifier.Copy copy) throws IOException {
         byte[] block = copy.read(run.name(), position, length);
         try {
-            BlockFormat.verify(block, 0, length, run.name(), position);
+            BlockFormat.verify(block, 0, length, run.id(), position);
             return false;
         } catch (MalformedException _) {
             return true;

@@ -2,15 +2,21 @@ package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.storage.sst.SstFiles.Extent;
 import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
-/** The block that ends a run: {@code format, directory of its segments, the length of each segment's index, name bounds}. */
+/**
+ * The block that ends a run: {@code format, directory of its segments, the length of each segment's index, name bounds, id, the id's
+ * length}. Files of the first releases end after the name bounds, and those releases read no further.
+ */
 record Root(BlockIndex segments, int[] indexLengths, NameBounds names) {
     static final int FORMAT = 2;
 
     static Root decode(SstFile run, byte[] bytes) {
         long position = SstFiles.rootOf(run).position();
-        ByteReader in = BlockFormat.read(bytes, run.name(), position).reader();
+        ByteReader in = verified(run, bytes, position).reader();
         int format = in.readByte();
         if (format != FORMAT) {
             throw new MalformedException("it has format " + format + ", but this build reads format " + FORMAT);
@@ -24,6 +30,30 @@ record Root(BlockIndex segments, int[] indexLengths, NameBounds names) {
             }
         }
         return new Root(segments, indexLengths, NameBounds.decode(in));
+    }
+
+    static void writeId(String id, ByteWriter root) {
+        byte[] text = id.getBytes(StandardCharsets.UTF_8);
+        root.write(text).writeInt(text.length);
+    }
+
+    /** The expected id comes from the checkpoint, since the one in the file would vouch for any whole file. */
+    private static Block verified(SstFile run, byte[] bytes, long position) {
+        try {
+            return BlockFormat.read(bytes, run.id(), position);
+        } catch (MalformedException damage) {
+            String found = idIn(bytes).orElseThrow(() -> damage);
+            BlockFormat.verify(bytes, 0, bytes.length, found, position);
+            throw new MalformedException("it is a copy of " + found + ", not of " + run.id());
+        }
+    }
+
+    private static Optional<String> idIn(byte[] root) {
+        int end = root.length - 2 * Integer.BYTES;
+        int length = end < 0 ? 0 : new ByteReader(root, end, Integer.BYTES).readInt();
+        return length > 0 && length <= end
+                ? Optional.of(new String(root, end - length, length, StandardCharsets.UTF_8))
+                : Optional.empty();
     }
 
     Extent indexOf(int segment) {

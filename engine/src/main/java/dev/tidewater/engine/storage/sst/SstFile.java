@@ -2,6 +2,7 @@ package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.wire.Field;
+import java.util.Optional;
 
 /**
  * An immutable sorted file of cells.
@@ -12,6 +13,7 @@ import dev.tidewater.engine.wire.Field;
  * @param slice the hashes that the file may hold
  * @param cells how many it has, deletions included; zero if an older build wrote it
  * @param deletions of one cell or of a stretch of them
+ * @param writtenAs the name that its writer gave it, if this is a copy under another
  */
 public record SstFile(
         @Field(1) String name,
@@ -20,7 +22,13 @@ public record SstFile(
         @Field(4) Slice slice,
         @Field(5) ColumnFamily family,
         @Field(value = 53, optional = true) long cells,
-        @Field(value = 54, optional = true) long deletions) {
+        @Field(value = 54, optional = true) long deletions,
+        @Field(330) Optional<String> writtenAs) {
+    /** Under the name that its writer gave it. */
+    public SstFile(String name, long size, int rootSize, Slice slice, ColumnFamily family, long cells, long deletions) {
+        this(name, size, rootSize, slice, family, cells, deletions, Optional.empty());
+    }
+
     /** Whose cells have not been counted. */
     public SstFile(String name, long size, int rootSize, Slice slice, ColumnFamily family) {
         this(name, size, rootSize, slice, family, 0, 0);
@@ -30,5 +38,16 @@ public record SstFile(
         if (rootSize <= 0 || rootSize > size) {
             throw new IllegalArgumentException("run " + name + " of " + size + " bytes has no root of " + rootSize);
         }
+    }
+
+    /** What its checksums cover, and its root ends with. Every copy has the same id, and no other file does. */
+    public String id() {
+        return writtenAs.orElse(name);
+    }
+
+    /** Describes the same bytes under another name. */
+    public SstFile copiedAs(String newName) {
+        Optional<String> original = Optional.of(id()).filter(id -> !id.equals(newName));
+        return new SstFile(newName, size, rootSize, slice, family, cells, deletions, original);
     }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
  */
 public final class SstGaps {
     private final String name;
+    private final String id;
     private final SstVerifier.Copy file;
     private final Root root;
     private final int chunkBytes;
@@ -22,6 +23,7 @@ public final class SstGaps {
 
     private SstGaps(SstView layer, SstVerifier.Copy file, Root root, int chunkBytes) {
         this.name = layer.run().name();
+        this.id = layer.run().id();
         this.file = file;
         this.root = root;
         this.chunkBytes = chunkBytes;
@@ -65,7 +67,7 @@ public final class SstGaps {
         BlockIndex blocks;
         try {
             byte[] bytes = file.read(name, index.position(), index.length());
-            blocks = Index.decode(BlockFormat.read(bytes, name, index.position()), start, index.position())
+            blocks = Index.decode(BlockFormat.read(bytes, id, index.position()), start, index.position())
                     .blocks();
         } catch (IOException | MalformedException _) {
             add(start, index.position() + index.length());
@@ -75,7 +77,7 @@ public final class SstGaps {
             long position = blocks.position(block);
             int length = (int) (blocks.position(block + 1) - position);
             try {
-                BlockFormat.verify(file.read(name, position, length), 0, length, name, position);
+                BlockFormat.verify(file.read(name, position, length), 0, length, id, position);
             } catch (IOException | MalformedException _) {
                 add(position, position + length);
             }

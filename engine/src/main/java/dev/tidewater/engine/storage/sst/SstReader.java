@@ -85,7 +85,7 @@ final class SstReader {
     Index uncachedIndex(Root root, int segment) throws IOException {
         Extent extent = root.indexOf(segment);
         return copies.read(layer, extent, bytes -> {
-            Block block = BlockFormat.read(bytes, layer.run().name(), extent.position());
+            Block block = BlockFormat.read(bytes, layer.run().id(), extent.position());
             return Index.decode(block, root.segments().position(segment), extent.position());
         });
     }
@@ -141,7 +141,7 @@ final class SstReader {
         for (int part = batch.from(); part < batch.until(); part++) {
             long position = directory.position(part);
             int length = (int) (directory.position(part + 1) - position);
-            blocks.add(BlockFormat.read(bytes, offset, length, layer.run().name(), position));
+            blocks.add(BlockFormat.read(bytes, offset, length, layer.run().id(), position));
             offset += length;
         }
         return blocks;

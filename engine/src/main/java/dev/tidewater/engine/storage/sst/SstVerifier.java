@@ -75,7 +75,7 @@ public final class SstVerifier {
         } else if (blocks == null || blocksLeft.isEmpty()) {
             current = root.indexOf(segmentsLeft.from());
             byte[] bytes = source.read(run.name(), current.position(), current.length());
-            Block index = BlockFormat.read(bytes, run.name(), current.position());
+            Block index = BlockFormat.read(bytes, run.id(), current.position());
             blocks = Index.decode(index, root.segments().position(segmentsLeft.from()), current.position())
                     .blocks();
             blocksLeft = blocks.partsOf(layer.slice());
@@ -95,7 +95,7 @@ public final class SstVerifier {
         for (; blocksLeft.from() < until; blocksLeft = blocksLeft.skip(1)) {
             long position = directory.position(blocksLeft.from());
             current = new Extent(position, (int) (directory.position(blocksLeft.from() + 1) - position));
-            BlockFormat.verify(bytes, (int) (position - start), current.length(), run.name(), position);
+            BlockFormat.verify(bytes, (int) (position - start), current.length(), run.id(), position);
         }
     }
 }

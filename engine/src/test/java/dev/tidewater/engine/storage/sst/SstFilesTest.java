@@ -41,6 +41,36 @@ class SstFilesTest {
     }
 
     @Test
+    void aCopyOfACopyReadsAndVerifiesUnderItsOwnName() throws IOException {
+        SstFile original = foldAllKeys("history", "slots", 10).run();
+        store.copy("history", "first", original.size());
+        store.copy("first", "second", original.size());
+        store.deleteAll(List.of("history", "first"));
+        SstView copy = new SstView(original.copiedAs("first").copiedAs("second"), Slice.ALL);
+
+        Page page = files.read(List.of(copy), Cells.point("key-7", Cells.name("slots", 5)));
+        SstVerifier verifier = new SstVerifier(copy, store::read);
+        SstGaps gaps = SstGaps.open(copy, store::read, 1024).orElseThrow();
+        gaps.advance(Long.MAX_VALUE);
+
+        assertThat(Cells.describe(page)).hasSize(1);
+        assertThat(verifier.step()).isEmpty();
+        assertThat(verifier.isDone()).isTrue();
+        assertThat(gaps.found()).isEmpty();
+    }
+
+    @Test
+    void aCopyOfTheWrongFileIsRefusedAndNamed() throws IOException {
+        SstFile other = foldAllKeys("other", "slots", 10).run();
+        store.copy("other", "wanted", other.size());
+        SstFile wanted = new SstFile("wanted", other.size(), other.rootSize(), Slice.ALL, other.family());
+
+        assertThatIOException()
+                .isThrownBy(() -> files.scan(new SstView(wanted, Slice.ALL), _ -> true))
+                .withMessageContaining("it is a copy of other, not of wanted");
+    }
+
+    @Test
     void aSmallCacheForgetsTheOldestBlocks() throws IOException {
         List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
         SstFiles remote = new SstFiles(new MemoryDisk(), store, 1024, 16 << 10);
