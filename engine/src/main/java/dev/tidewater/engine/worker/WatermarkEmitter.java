@@ -51,7 +51,7 @@ final class WatermarkEmitter {
 
         long of(RangeProcessor range) {
             if (this == WATERMARK) {
-                return range.firedThrough();
+                return range.isLoadingVersions() ? WatermarkRule.NONE : range.firedThrough();
             }
             return Objects.requireNonNull(range.progress()).deliveredMillis();
         }
