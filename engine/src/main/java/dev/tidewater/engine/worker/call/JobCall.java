@@ -111,6 +111,8 @@ public final class JobCall<K, V> implements Context {
     /** Set once this attempt has been refused a state. It then fails, whatever the job makes of the exception. */
     private @Nullable RuntimeException refusal;
 
+    private long loadEnd = VersionLoads.NONE;
+
     private @Nullable CachedKey key;
     private @Nullable Records records;
     private int index;
@@ -144,7 +146,7 @@ public final class JobCall<K, V> implements Context {
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey, this::envelope);
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
-        this.rejectsDoubtfulTimes = job.expiresInEventTime();
+        this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
         this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, this));
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
@@ -153,6 +155,11 @@ public final class JobCall<K, V> implements Context {
     public void serve(int inPartition, UndeclaredStates.OfRange ofRange) {
         partition = inPartition;
         undeclared = ofRange;
+    }
+
+    /** See {@link VersionLoads#endOf}. */
+    void loadUntil(long offset) {
+        loadEnd = offset;
     }
 
     public Stage<K, V> stage() {
@@ -501,7 +508,9 @@ public final class JobCall<K, V> implements Context {
                     decodedKey = decodeKey(batch, index);
                     value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
                 }
-                timestampMillis = watermark.millis() + 1;
+                boolean keepsItsTime =
+                        batch.offsets()[index] < loadEnd && i == stage.onLate().size() - 1;
+                timestampMillis = keepsItsTime ? timestampMillis : watermark.millis() + 1;
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;
