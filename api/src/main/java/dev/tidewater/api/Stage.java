@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.spi.Expiry;
+import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;

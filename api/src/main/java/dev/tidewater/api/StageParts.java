@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

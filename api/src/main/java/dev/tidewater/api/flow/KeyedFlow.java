@@ -1,7 +1,7 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.TableLookup;
+import dev.tidewater.api.spi.TableLookup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

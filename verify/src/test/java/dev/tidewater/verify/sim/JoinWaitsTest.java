@@ -86,6 +86,8 @@ class JoinWaitsTest extends StagedCounts {
 
         for (int row = 1; row <= 10; row++) {
             produce(ROWS, row, 0);
+            // By then the table's worker has no reason of its own to send marks.
+            pass(1);
             produce(INPUT, 0, 0);
             pass(1);
             assertThat(laterResults()).isEqualTo(upTo(row));

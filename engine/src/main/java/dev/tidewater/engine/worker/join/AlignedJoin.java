@@ -2,7 +2,7 @@ package dev.tidewater.engine.worker.join;
 
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.TableLookup;
+import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;

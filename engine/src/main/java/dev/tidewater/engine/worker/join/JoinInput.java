@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.api.TableLookup;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.CoverageSink;

@@ -3,7 +3,7 @@ package dev.tidewater.engine.worker.join;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.TableLookup;
+import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.protocol.Feature;

@@ -1,5 +1,7 @@
-package dev.tidewater.api;
+package dev.tidewater.api.spi;
 
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyState;
 import java.util.List;
 
 /**
