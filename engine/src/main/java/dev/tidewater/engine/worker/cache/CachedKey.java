@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What memory holds of one key. */
-public final class CachedKey extends SortedPages {
-    private static final int OVERHEAD_BYTES = 144;
+public final class CachedKey extends RecentCells {
+    private static final int OVERHEAD_BYTES = 168;
 
     final byte[] key;
     final int hash;
@@ -21,13 +21,6 @@ public final class CachedKey extends SortedPages {
 
     private int groupPosition;
     private long upsertPosition;
-
-    /** Where the value that was last read lies, so that the usual event searches for nothing. */
-    private byte @Nullable [] valueName;
-
-    private @Nullable CachedPage valuePage;
-    int valueStart;
-    int valueLength;
 
     /**
      * A value that is newer than the pages, and not in the commit yet.
@@ -96,37 +89,5 @@ public final class CachedKey extends SortedPages {
 
     int footprint() {
         return OVERHEAD_BYTES + key.length;
-    }
-
-    /** The page that the next event is most likely to need. */
-    @Nullable
-    CachedPage likelyPage() {
-        return valuePage != null ? valuePage : first();
-    }
-
-    /** The page that holds a value, if its place is known. A state's name is always the same array. */
-    @Nullable
-    CachedPage pageOfValue(byte[] name) {
-        return name == valueName ? valuePage : null;
-    }
-
-    void rememberValue(byte[] name, CachedPage page, int start, int length) {
-        valueName = name;
-        valuePage = page;
-        valueStart = start;
-        valueLength = length;
-    }
-
-    /** Must hear of every page that is rewritten or removed. */
-    void forgetValueIn(CachedPage page) {
-        if (page == valuePage) {
-            valuePage = null;
-        }
-    }
-
-    @Override
-    int remove(CachedPage page) {
-        forgetValueIn(page);
-        return super.remove(page);
     }
 }

@@ -10,7 +10,7 @@ final class CachedPage {
     enum Depth {
         PAGE,
         FIRST_CELLS,
-        CELLS_UP_TO_CURSOR
+        LIKELY_CELLS
     }
 
     /** The object, the header of its cells, and a share of its bounds if they are short. */
@@ -56,7 +56,7 @@ final class CachedPage {
 
     /** Brings a part of it into the processor's cache. The result means nothing. */
     int touch(Depth depth) {
-        if (depth != Depth.CELLS_UP_TO_CURSOR) {
+        if (depth != Depth.LIKELY_CELLS) {
             return depth == Depth.PAGE ? cursor : cells.length;
         }
         int sum = 0;

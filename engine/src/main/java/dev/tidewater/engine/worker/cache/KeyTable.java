@@ -61,7 +61,7 @@ final class KeyTable {
         }
         sum += touchPages(slots, count, Depth.PAGE);
         sum += touchPages(slots, count, Depth.FIRST_CELLS);
-        sum += touchPages(slots, count, Depth.CELLS_UP_TO_CURSOR);
+        sum += touchPages(slots, count, Depth.LIKELY_CELLS);
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
             if (key != null && key.held != null) {
@@ -78,7 +78,7 @@ final class KeyTable {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            sum += key == null ? 0 : key.touchRecent(depth);
+            sum += key == null ? 0 : key.touchLikely(depth);
         }
         return sum;
     }

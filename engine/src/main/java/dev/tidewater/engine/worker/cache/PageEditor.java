@@ -70,13 +70,6 @@ final class PageEditor {
     }
 
     int apply(CachedKey key, WriteSet writes, long commit) {
-        CachedPage known = writes.size() == 1 ? key.pageOfValue(writes.name(0)) : null;
-        if (known != null && writes.soleValueLength() == key.valueLength) {
-            System.arraycopy(writes.value(0), 0, known.cells, key.valueStart, key.valueLength);
-            known.writtenIn = commit;
-            known.usedLately = true;
-            return 0;
-        }
         int growth = 0;
         for (Stretch deleted : writes.deletedRanges()) {
             growth += deleteRange(key, deleted.from(), deleted.until(), commit);
@@ -84,6 +77,10 @@ final class PageEditor {
         int first = 0;
         while (first < writes.size()) {
             byte[] name = writes.name(first);
+            if (overwriteRecent(key, name, writes.value(first), commit)) {
+                first++;
+                continue;
+            }
             CachedPage page = key.covering(name);
             if (page == null) {
                 // A write needs no read: it makes its own cell known, and nothing around it.
@@ -93,14 +90,41 @@ final class PageEditor {
             int end = first + 1 == writes.size() ? writes.size() : writes.ceiling(page.until);
             page.writtenIn = commit;
             page.usedLately = true;
-            boolean found = reader.reset(page.cells).seek(name);
-            page.cursor = reader.passedUntil();
-            if (end > first + 1 || !found || !overwrite(page, name, writes.value(first))) {
-                growth += rewrite(key, page, writes, first, end, found);
-            }
+            growth += write(key, page, writes, first, end);
             first = end;
         }
         return growth;
+    }
+
+    private static boolean overwriteRecent(CachedKey key, byte[] name, byte @Nullable [] value, long commit) {
+        int slot = key.slotOf(name);
+        CachedPage page = key.pageIn(slot);
+        if (page == null || value == null || value.length != CellPlace.valueLength(key.placeIn(slot))) {
+            return false;
+        }
+        System.arraycopy(value, 0, page.cells, CellPlace.valueStart(key.placeIn(slot)), value.length);
+        page.cursor = Math.min(page.cursor, CellPlace.start(key.placeIn(slot)));
+        page.writtenIn = commit;
+        page.usedLately = true;
+        return true;
+    }
+
+    /** Values that keep their length are overwritten where they lie, up to the first write that does not. */
+    private int write(CachedKey key, CachedPage page, WriteSet writes, int first, int end) {
+        reader.reset(page.cells);
+        for (int next = first; next < end; next++) {
+            byte[] name = writes.name(next);
+            boolean found = reader.seek(name);
+            if (next == first) {
+                page.cursor = reader.passedUntil();
+            }
+            if (!found || !overwrite(page, name, writes.value(next))) {
+                // A rewrite copies what one search from the page's start has passed.
+                boolean foundAfresh = next == first ? found : reader.reset(page.cells).seek(name);
+                return rewrite(key, page, writes, next, end, foundAfresh);
+            }
+        }
+        return 0;
     }
 
     /** One empty page takes the place of whatever was known between the names. */
@@ -146,7 +170,7 @@ final class PageEditor {
      * @param found what the reader said when it sought the first
      */
     private int rewrite(CachedKey key, CachedPage page, WriteSet writes, int first, int end, boolean found) {
-        key.forgetValueIn(page);
+        key.forgetCellsIn(page);
         writer.beginWithPassed(reader, writes.name(first));
         boolean more = found;
         for (int i = first; i < end; i++) {

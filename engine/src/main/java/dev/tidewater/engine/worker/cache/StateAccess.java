@@ -64,6 +64,7 @@ public final class StateAccess implements KeyState {
     /** What all the calls of one stage share. */
     public static final class Shared {
         private final Map<String, DeclaredState> states = new HashMap<>();
+        private final SharedNames entryNames = new SharedNames();
         private int calls;
     }
 
@@ -196,11 +197,10 @@ public final class StateAccess implements KeyState {
             stopIfPeeking();
             return key.held.read(codec);
         }
-        CachedPage known = key.pageOfValue(name);
+        int slot = key.slotOf(name);
+        CachedPage known = key.pageIn(slot);
         if (known != null) {
-            use(known);
-            bytesRead += key.valueLength;
-            return decode(codec, known.cells, key.valueStart, key.valueLength);
+            return readAgain(name, codec, known, key.placeIn(slot), inMap);
         }
         CachedPage cached = key.covering(name);
         // An earlier load says nothing of a value, which may have been held then and have been encoded since.
@@ -211,11 +211,28 @@ public final class StateAccess implements KeyState {
         if (!seek(reader, page, name, inMap) || reader.compareTo(name) != 0) {
             return null;
         }
-        if (!inMap && page == cached) {
-            key.rememberValue(name, page, reader.valueStart(), reader.valueLength());
+        if (page == cached && CellPlace.fits(reader)) {
+            remember(name, page, inMap);
         }
         bytesRead += reader.valueLength();
         return decode(codec, page.cells, reader.valueStart(), reader.valueLength());
+    }
+
+    private void remember(byte[] name, CachedPage page, boolean inMap) {
+        if (!inMap) {
+            key.rememberValue(name, page, CellPlace.of(reader));
+        } else if (SharedNames.unsharedBytes(name) == 0) {
+            key.rememberEntry(shared.entryNames.share(name), page, CellPlace.of(reader));
+        }
+    }
+
+    private <T> T readAgain(byte[] name, Codec<T> codec, CachedPage page, int place, boolean inMap) {
+        use(page);
+        if (inMap) {
+            onVisit(page, name, name.length, CellPlace.start(place), CellPlace.end(place));
+        }
+        bytesRead += CellPlace.valueLength(place);
+        return decode(codec, page.cells, CellPlace.valueStart(place), CellPlace.valueLength(place));
     }
 
     <T> void set(byte[] name, Codec<T> codec, T value) {
@@ -343,18 +360,23 @@ public final class StateAccess implements KeyState {
         use(page);
         boolean found = reader.reset(page.cells).seek(name);
         if (isPlace) {
-            int cellBytes = found ? reader.end() - reader.passedUntil() : 0;
-            walkedBytes += cellBytes;
-            // A key that deletes what it has read goes on without moving in its page.
-            boolean goesOn = page.lastCall == 0 ? leavePageBefore(page) : reader.passedUntil() >= page.cursor;
-            page.walked = goesOn && (page.walked || page.lastCall == 0 || reader.passedUntil() > page.cursor);
-            if (goesOn && page.lastCall != callNumber) {
-                prefetchIfNearEnd(reader, page, cellBytes);
-            }
-            page.lastCall = callNumber;
-            page.cursor = reader.passedUntil();
+            int start = reader.passedUntil();
+            onVisit(page, reader.name(), reader.nameLength(), start, found ? reader.end() : start);
         }
         return found;
+    }
+
+    /** Follows a key's way through a map, which has come to the cell between two positions of a page. */
+    private void onVisit(CachedPage page, byte[] name, int nameLength, int start, int end) {
+        walkedBytes += end - start;
+        // A key that deletes what it has read goes on without moving in its page.
+        boolean goesOn = page.lastCall == 0 ? leavePageBefore(page) : start >= page.cursor;
+        page.walked = goesOn && (page.walked || page.lastCall == 0 || start > page.cursor);
+        if (goesOn && page.lastCall != callNumber && isNearEnd(page, end - start, end)) {
+            prefetchAfter(page, name, nameLength);
+        }
+        page.lastCall = callNumber;
+        page.cursor = start;
     }
 
     /** A key that has walked out of a page seldom goes back. Returns whether that is how it came here. */
@@ -369,17 +391,17 @@ public final class StateAccess implements KeyState {
         return true;
     }
 
-    private void prefetchIfNearEnd(CellReader reader, CachedPage page, int cellBytes) {
-        if (cellBytes == 0
-                || cellBytes > MAX_PREFETCHED_CELL_BYTES
-                || page.cells.length - reader.end() > PREFETCH_DISTANCE * cellBytes
-                || prefetches.size() == MAX_PREFETCHES) {
-            return;
-        }
-        int state = CellNames.stateLength(reader.name(), reader.nameLength());
-        boolean stateGoesOn = page.until.length > state && Arrays.equals(page.until, 0, state, reader.name(), 0, state);
+    private static boolean isNearEnd(CachedPage page, int cellBytes, int cellEnd) {
+        return cellBytes > 0
+                && cellBytes <= MAX_PREFETCHED_CELL_BYTES
+                && page.cells.length - cellEnd <= PREFETCH_DISTANCE * cellBytes;
+    }
+
+    private void prefetchAfter(CachedPage page, byte[] name, int nameLength) {
+        int state = CellNames.stateLength(name, nameLength);
+        boolean stateGoesOn = page.until.length > state && Arrays.equals(page.until, 0, state, name, 0, state);
         // A write with no read makes a page that ends right after its own name.
-        if (stateGoesOn && page.until.length != reader.nameLength() + 1) {
+        if (stateGoesOn && page.until.length != nameLength + 1 && prefetches.size() < MAX_PREFETCHES) {
             prefetches.add(page.until);
         }
     }

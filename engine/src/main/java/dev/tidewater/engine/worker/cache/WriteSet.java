@@ -64,12 +64,6 @@ public final class WriteSet {
         key.held = null;
     }
 
-    /** The length of the value if just one was set, and otherwise -1. */
-    int soleValueLength() {
-        byte[] value = values.size() == 1 && deletions.isEmpty() ? values.getFirst() : null;
-        return value == null ? -1 : value.length;
-    }
-
     /** Encodes the writes as cells, with their deletions. */
     public void writeTo(CellWriter cells) {
         if (!deletions.isEmpty()) {
