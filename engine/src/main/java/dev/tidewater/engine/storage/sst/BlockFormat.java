@@ -19,8 +19,8 @@ final class BlockFormat {
     private static final int LZ4 = 2;
     private static final int MOST_LZ4_RATIO = 255;
 
-    /** Pure Java with checked bounds, which gives the same bytes on every machine. */
-    private static final LZ4Factory CODEC = LZ4Factory.safeInstance();
+    /** Native where that can be loaded, and otherwise Java. Both check their bounds, and each reads what the other wrote. */
+    private static final LZ4Factory CODEC = LZ4Factory.fastestInstance();
 
     private BlockFormat() {}
 
