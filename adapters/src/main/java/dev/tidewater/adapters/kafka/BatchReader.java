@@ -63,7 +63,9 @@ final class BatchReader implements AutoCloseable {
                 SnappySizes.check(array, body, end - body);
             }
             window = scratch;
-            source = batch.recordInputStream(buffers);
+            source = batch.compressionType() == CompressionType.ZSTD && !ZstdFrames.IS_LOADED
+                    ? ZstdFrames.readInJava(array, body, end - body)
+                    : batch.recordInputStream(buffers);
         } else {
             source = null;
             window = array;

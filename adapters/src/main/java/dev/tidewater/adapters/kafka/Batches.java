@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import java.util.Arrays;
 import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.wire.ByteReader;
@@ -29,25 +30,32 @@ final class Batches {
     /** Below this there is too little to save. */
     private static final int LEAST_COMPRESSED_BYTES = 1024;
 
+    private static final ScratchBuffer PLAIN = new ScratchBuffer();
+    private static final ScratchBuffer PACKED = new ScratchBuffer();
+
     /** A batch whose header is yet to be written. */
-    private record Body(ByteBuffer batch, CompressionType compression) {}
+    private record Body(ByteBuffer batch, CompressionType compression) {
+        static Body copyOf(ByteBuffer scratch, CompressionType compression) {
+            return new Body(ByteBuffer.wrap(Arrays.copyOf(scratch.array(), scratch.limit())), compression);
+        }
+    }
 
     private Batches() {}
 
-    static MemoryRecords ofOne(byte[] value, long timestamp) {
+    static MemoryRecords ofOne(byte[] value, BatchCompressor quick, long timestamp) {
         int size = ByteUtils.sizeOfVarint(NO_KEY) + ByteUtils.sizeOfVarint(value.length) + value.length + 1;
         ByteBuffer batch = open(size, 1);
         startRecord(0, size, batch);
         ByteUtils.writeVarint(NO_KEY, batch);
         ByteUtils.writeVarint(value.length, batch);
         batch.put(value).put(/* headers */ (byte) 0);
-        return close(packQuickly(batch.flip()), RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_SEQUENCE, 1, timestamp);
+        return close(packQuickly(batch.flip(), quick), RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_SEQUENCE, 1, timestamp);
     }
 
     static MemoryRecords ofOutputs(
-            long producerId, int firstSequence, int count, byte[] records, Compression compression, long timestamp) {
+            long producerId, int firstSequence, int count, byte[] records, Compression compression, BatchCompressor quick, long timestamp) {
         ByteBuffer plain = copyOutputs(count, records);
-        Body body = compression == Compression.TIGHT ? packTightly(plain) : packQuickly(plain);
+        Body body = compression == Compression.TIGHT ? packTightly(plain) : packQuickly(plain, quick);
         return close(body, producerId, firstSequence, count, timestamp);
     }
 
@@ -58,7 +66,7 @@ final class Batches {
     static MemoryRecords unwritable() {
         ByteWriter record = new ByteWriter(16);
         OutputRecords.write(record, new byte[0], new byte[0]);
-        Body body = new Body(copyOutputs(1, record.toArray()), CompressionType.NONE);
+        Body body = Body.copyOf(copyOutputs(1, record.toArray()), CompressionType.NONE);
         return close(body, Long.MAX_VALUE, (short) (RecordBatch.NO_PRODUCER_EPOCH - 1), 0, 1, 0);
     }
 
@@ -99,7 +107,7 @@ final class Batches {
 
     private static ByteBuffer open(int bytes, int count) {
         int mostPrefixBytes = MOST_VARINT_BYTES + ZEROED_BYTES + ByteUtils.sizeOfVarint(count);
-        return ByteBuffer.allocate(HEADER_BYTES + bytes + count * mostPrefixBytes)
+        return PLAIN.take(HEADER_BYTES + bytes + count * mostPrefixBytes)
                 .position(HEADER_BYTES);
     }
 
@@ -110,17 +118,17 @@ final class Batches {
         ByteUtils.writeVarint(index, batch);
     }
 
-    private static Body packQuickly(ByteBuffer plain) {
+    private static Body packQuickly(ByteBuffer plain, BatchCompressor compressor) {
         int bytes = plain.limit() - HEADER_BYTES;
         if (bytes >= LEAST_COMPRESSED_BYTES) {
-            ByteBuffer packed = ByteBuffer.allocate(HEADER_BYTES + Lz4Frames.mostBytes(bytes));
-            Lz4Frames.write(plain.array(), plain.arrayOffset() + HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
+            ByteBuffer packed = PACKED.take(HEADER_BYTES + compressor.mostBytes(bytes));
+            compressor.write(plain.array(), plain.arrayOffset() + HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
             // The broker and every reader must unpack it, which a small saving would not pay for.
             if (packed.position() < plain.limit() - bytes / 8) {
-                return new Body(packed.flip(), CompressionType.LZ4);
+                return Body.copyOf(packed.flip(), compressor.type());
             }
         }
-        return new Body(plain, CompressionType.NONE);
+        return Body.copyOf(plain, CompressionType.NONE);
     }
 
     /** Every Kafka client reads gzip, and the JDK writes it. */

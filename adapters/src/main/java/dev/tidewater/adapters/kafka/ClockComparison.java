@@ -31,7 +31,7 @@ final class ClockComparison {
                     connections,
                     leader,
                     Lane.ADMIN,
-                    Batches.ofOne(record, sent.wallMillis()),
+                    Batches.ofOne(record, Lz4Frames.INSTANCE, sent.wallMillis()),
                     result -> tally.add(gapIn(result, sent)));
         }
     }

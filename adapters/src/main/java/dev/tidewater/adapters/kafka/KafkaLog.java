@@ -49,6 +49,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final BoundWrites boundWrites;
     private final PartitionProbes probes;
     private final ProducerFences fences;
+    private final Compressors compressors;
     private final IoThread io;
 
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
@@ -75,6 +76,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                 clock);
         probes = new PartitionProbes(brokers, connections, timers, settings);
         fences = new ProducerFences(connections);
+        compressors = new Compressors(config.originals());
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -124,7 +126,10 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
-    public Optional<String> throttling() {
+    public void allowZstd() {io.submit(compressors::allowZstd);}
+
+@Override
+public Optional<String> throttling() {
         return connections.throttling();
     }
 
@@ -134,7 +139,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submit(() -> writes.add(
                 partition,
                 record.length,
-                () -> Batches.ofOne(record, clock.earliestMillis()),
+                () -> Batches.ofOne(record, compressors.ofJournal(), clock.earliestMillis()),
                 () -> false,
                 io.onLoop(result -> then.accept(result.map(Position::offset)))));
     }
@@ -270,7 +275,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stampMillis),
+                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stampMillis),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }
@@ -290,7 +295,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         BoundWrites.Batch batch = new BoundWrites.Batch(
                 partition,
                 records.length,
-                stamp -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stamp),
+                stamp -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stamp),
                 stampMillis,
                 made,
                 made.nanos() - binding.evidenceAgeNanos().getAsLong(),
@@ -363,6 +368,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void close() {
         io.close();
+        compressors.close();
         unpackers.close();
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import org.apache.kafka.common.record.internal.CompressionType;
 import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
@@ -8,7 +9,9 @@ import net.jpountz.lz4.LZ4Factory;
  * Compresses a batch's records as Kafka expects them. Kafka's own stream does the same, but allocates 128 KB for each
  * batch, and ours are a few KB and come hundreds of times a second.
  */
-final class Lz4Frames {
+final class Lz4Frames implements BatchCompressor {
+    static final Lz4Frames INSTANCE = new Lz4Frames();
+
     /** The magic number; version 1 with independent blocks and no checksums; blocks of 64 KB; a checksum of those two. */
     private static final byte[] HEADER = {0x04, 0x22, 0x4D, 0x18, 0x60, 0x40, (byte) 0x82};
 
@@ -19,13 +22,19 @@ final class Lz4Frames {
 
     private Lz4Frames() {}
 
-    /** The room that {@link #write} needs. */
-    static int mostBytes(int length) {
+    @Override
+    public CompressionType type() {
+        return CompressionType.LZ4;
+    }
+
+    @Override
+    public int mostBytes(int length) {
         int blocks = Math.ceilDiv(length, BLOCK_BYTES);
         return HEADER.length + COMPRESSOR.maxCompressedLength(length) + (blocks + 1) * Integer.BYTES;
     }
 
-    static void write(byte[] source, int offset, int length, ByteBuffer out) {
+    @Override
+    public void write(byte[] source, int offset, int length, ByteBuffer out) {
         out.put(HEADER);
         for (int done = 0; done < length; done += BLOCK_BYTES) {
             writeBlock(source, offset + done, Math.min(BLOCK_BYTES, length - done), out);

@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import org.junit.jupiter.api.Test;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +27,8 @@ class BatchesTest {
         "500, 0, NONE",
         "5000, 0, LZ4",
         "65536, 0, LZ4",
+"5000, 0, ZSTD",
+"4000000, 150000, ZSTD",
         "300000, 150000, LZ4",
         "300000, 300000, NONE"
     })
@@ -33,7 +37,7 @@ class BatchesTest {
         new Random(1).nextBytes(noise);
         byte[] value = Arrays.copyOf(noise, length);
 
-        RecordBatch batch = onlyBatch(Batches.ofOne(value, 7));
+        RecordBatch batch = onlyBatch(Batches.ofOne(value, compressorFor(expected), 7));
 
         assertThat(batch.compressionType()).isEqualTo(expected);
         assertThat(batch.hasProducerId()).isFalse();
@@ -45,7 +49,7 @@ class BatchesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, QUICK, NONE", "20000, QUICK, LZ4", "200, TIGHT, GZIP"})
+    @CsvSource({"1, QUICK, NONE", "20000, QUICK, LZ4", "20000, QUICK, ZSTD", "200, TIGHT, GZIP"})
     void outputsKeepTheirOrderAndSequences(int count, Compression asked, CompressionType expected) {
         ByteWriter records = new ByteWriter(256);
         List<String> written = new ArrayList<>();
@@ -54,13 +58,39 @@ class BatchesTest {
             written.add((40 + i) + ": key " + i + " = value " + i);
         }
 
-        RecordBatch batch = onlyBatch(Batches.ofOutputs(9, 40, count, records.toArray(), asked, 7));
+        RecordBatch batch = onlyBatch(Batches.ofOutputs(9, 40, count, records.toArray(), asked, compressorFor(expected), 7));
 
         assertThat(batch.compressionType()).isEqualTo(expected);
         assertThat(batch.producerId()).isEqualTo(9);
         assertThat(batch)
                 .map(record -> record.sequence() + ": " + Utils.utf8(record.key()) + " = " + Utils.utf8(record.value()))
                 .isEqualTo(written);
+    }
+
+    @Test
+    void aBatchOutlivesTheBuildingOfTheNext() {
+        MemoryRecords first = Batches.ofOne(new byte[] {1}, Lz4Frames.INSTANCE, 7);
+        Batches.ofOne(new byte[] {2}, Lz4Frames.INSTANCE, 7);
+
+        assertThat(onlyBatch(first)).map(record -> record.value().get()).containsExactly((byte) 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"client.id, any, ZSTD", "compression.type, zstd, ZSTD", "compression.type, lz4, LZ4"})
+    void zstdIsUsedOnceAllowedUnlessTheOutputsAreToStayInLz4(String name, String value, CompressionType ofOutputs) {
+        try (Compressors compressors = new Compressors(Map.of(name, value))) {
+            assertThat(compressors.ofJournal().type()).isEqualTo(CompressionType.LZ4);
+            assertThat(compressors.ofOutputs().type()).isEqualTo(CompressionType.LZ4);
+
+            compressors.allowZstd();
+
+            assertThat(compressors.ofJournal().type()).isEqualTo(CompressionType.ZSTD);
+            assertThat(compressors.ofOutputs().type()).isEqualTo(ofOutputs);
+        }
+    }
+
+    private static BatchCompressor compressorFor(CompressionType type) {
+        return type == CompressionType.ZSTD ? new ZstdFrames() : Lz4Frames.INSTANCE;
     }
 
     private static RecordBatch onlyBatch(MemoryRecords records) {

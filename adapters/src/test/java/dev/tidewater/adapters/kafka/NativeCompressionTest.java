@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -33,11 +34,15 @@ class NativeCompressionTest {
         assertThat(own).isEmptyDirectory();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"zstd", "snappy"})
-    void aLibraryThatCannotBeLoadedIsNotCalledDamage(String compression) throws IOException {
-        assertThat(readInAnotherJvm(compression, UNUSABLE))
-                .contains("fault=UNAVAILABLE", "cannot load the native library for " + compression, "noexec");
+    @Test
+    void aLibraryThatCannotBeLoadedIsNotCalledDamage() throws IOException {
+        assertThat(readInAnotherJvm("snappy", UNUSABLE))
+                .contains("fault=UNAVAILABLE", "cannot load the native library for snappy", "noexec");
+    }
+
+    @Test
+    void aNodeWithNoNativeLibraryReadsZstdAndWritesLz4() throws IOException {
+        assertThat(readInAnotherJvm("zstd", UNUSABLE)).contains("Ok[value=1]", "writes lz4");
     }
 
     @Test
@@ -49,9 +54,10 @@ class NativeCompressionTest {
     }
 
     private static String readInAnotherJvm(String compression, String ownDirectory) throws IOException {
-        ByteBuffer batch = MemoryRecords.withRecords(
-                        Compression.of(compression).build(), new SimpleRecord(1, new byte[100]))
-                .buffer();
+        MemoryRecords records = compression.equals("zstd")
+                ? Batches.ofOne(new byte[900_000], new ZstdFrames(), 1)
+                : MemoryRecords.withRecords(Compression.of(compression).build(), new SimpleRecord(1, new byte[100]));
+        ByteBuffer batch = records.buffer();
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Djava.io.tmpdir=" + UNUSABLE,
@@ -79,6 +85,11 @@ class NativeCompressionTest {
                     .orElseThrow()
                     .result()
                     .map(Records::count));
+            try (Compressors compressors = new Compressors(Map.of())) {
+                compressors.allowZstd();
+                MemoryRecords written = Batches.ofOne(new byte[5000], compressors.ofJournal(), 1);
+                System.out.println("writes " + written.batches().iterator().next().compressionType());
+            }
             System.out.println("epoll: " + Epoll.isAvailable());
         }
     }

@@ -160,7 +160,10 @@ public final class Lifetime {
         }
 
         @Override
-        public Optional<String> throttling() {
+        public void allowZstd() {outer.log().allowZstd();}
+
+@Override
+public Optional<String> throttling() {
             return outer.log().throttling();
         }
 

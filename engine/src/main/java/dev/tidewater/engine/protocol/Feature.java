@@ -31,6 +31,9 @@ public enum Feature {
     /** The control log holds an operator's verdict on a schema id that the job does not know. */
     SCHEMA_VERDICTS(1),
 
+    /** Workers compress journals and outputs with zstd, which an older node cannot read unless it can load a native library. */
+    ZSTD(1),
+
     /** A schema holds the bytes of its codecs' example values. */
     CODEC_EXAMPLES(1),
 

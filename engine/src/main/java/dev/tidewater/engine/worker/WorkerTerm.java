@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -338,6 +339,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             return;
         }
         facilities.features().raiseTo(assignment.layout().featureLevel());
+        if (facilities.features().has(Feature.ZSTD)) {
+            ports.log().allowZstd();
+        }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());

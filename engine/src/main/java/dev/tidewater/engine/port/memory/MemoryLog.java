@@ -224,7 +224,10 @@ public class MemoryLog implements Log {
     }
 
     @Override
-    public Optional<String> throttling() {
+    public void allowZstd() {}
+
+@Override
+public Optional<String> throttling() {
         return Optional.empty();
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.cache;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +75,29 @@ class RangeCacheTest {
         assertThat(memory.pressure()).isLessThanOrEqualTo(1);
         cache.close();
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void writesThatKeepTheirLengthsLeaveTheirPageInPlace() {
+        call(0, state -> putAll(state.state(MAP), "old", "old", "old"));
+        CachedPage page = Objects.requireNonNull(keyOf(0).first());
+        byte[] cells = page.cells;
+
+        call(0, state -> putAll(state.state(MAP), "one", "two", "six"));
+        assertThat(page.cells).isSameAs(cells);
+
+        call(0, state -> putAll(state.state(MAP), "ten", "eleven", "won"));
+        List<String> values = call(0, state -> Stream.of(2L, 1L, 0L).map(state.state(MAP)::get).toList());
+        assertThat(values).containsExactly("won", "eleven", "ten");
+    }
+
+    private static boolean putAll(MapState<Long, String> map, String... values) {
+        map.entries();
+        for (long key = 0; key < values.length; key++) {
+            map.get(key);
+            map.put(key, values[(int) key]);
+        }
+        return true;
     }
 
     @Test

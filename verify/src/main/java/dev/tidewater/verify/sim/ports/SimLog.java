@@ -110,7 +110,10 @@ public final class SimLog implements Log {
     }
 
     @Override
-    public Optional<String> throttling() {
+    public void allowZstd() {}
+
+@Override
+public Optional<String> throttling() {
         return pace.throttling();
     }
 

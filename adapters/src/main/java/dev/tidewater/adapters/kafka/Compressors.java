@@ -1,0 +1,34 @@
+package dev.tidewater.adapters.kafka;
+
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerConfig;
+
+/** Chooses how one node compresses what it writes. Only the I/O thread may use it. */
+final class Compressors implements AutoCloseable {
+    private final ZstdFrames zstd = new ZstdFrames();
+    private final boolean readersKnowZstd;
+    private boolean usesZstd;
+
+    /** @param clientConfig keeps the outputs in LZ4 if its {@code compression.type} is not zstd */
+    Compressors(Map<String, ?> clientConfig) {
+        Object wanted = clientConfig.get(ProducerConfig.COMPRESSION_TYPE_CONFIG);
+        readersKnowZstd = wanted == null || wanted.toString().strip().equals("zstd");
+    }
+
+    void allowZstd() {
+        usesZstd = ZstdFrames.IS_LOADED;
+    }
+
+    BatchCompressor ofJournal() {
+        return usesZstd ? zstd : Lz4Frames.INSTANCE;
+    }
+
+    BatchCompressor ofOutputs() {
+        return readersKnowZstd ? ofJournal() : Lz4Frames.INSTANCE;
+    }
+
+    @Override
+    public void close() {
+        zstd.close();
+    }
+}
