@@ -3,6 +3,7 @@
 mtype = {
     askTheOutput,      // without it: noRepeat
     awaitLastBatches,  // without it: noRepeat
+    keepToScope,       // without it: noRepeat
     fenceTheProducer,  // without it: noRepeat
     holdUntilChecked,  // without it: noRepeat
     findOwnLastCommit, // without it: noRepeat
@@ -34,6 +35,9 @@ bool refusing, moved;
 // Whether a broker has been seen that can restart and keep its leader epoch.
 bool oldBroker;
 
+// Whether the control log has the output in the term's scope. A closer asks no other partition.
+bool inScope;
+
 // The closer. It has found so many commits before its fence.
 byte kept;
 bool fenced, mustAsk, mustWait, mustAskAgain, ended, reported, finished;
@@ -57,11 +61,13 @@ end:
         record[length] = counted + 1;
         epochAt[length] = epoch;
         if
-        :: length == expected && followsOwnCommit -> counted++; expected++; sent = counted
+        :: length == expected && followsOwnCommit -> counted++; expected++; sent = (inScope || !has(keepToScope) -> counted : sent)
         :: else -> working = false
         fi;
         length++
     }
+    // The term asks for a wider scope, and is told once that is logged. One that is fenced is told nothing.
+    :: d_step { working && !inScope && !fenced -> inScope = true; sent = counted }
     :: d_step { !dead && faults > 0 -> faults--; dead = true; working = false; sent = output }
     :: d_step { !dead && faults > 0 && sent > output -> faults--; dead = true; working = false; stray = true }
     od
@@ -102,7 +108,7 @@ end:
         reported = kept < length;
         mustWait = epoch - epochAt[kept - 1] > 1 && has(awaitLastBatches);
         // If the leader that took the last commit also takes the fence, no output is asked at all.
-        mustAsk = epoch != epochAt[kept - 1] || (oldBroker && has(doubtOldBrokers));
+        mustAsk = inScope && (epoch != epochAt[kept - 1] || (oldBroker && has(doubtOldBrokers)));
         mustAskAgain = mustAsk && has(askAgain);
         record[length] = FENCE;
         length++;

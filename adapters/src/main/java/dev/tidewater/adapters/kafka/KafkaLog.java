@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -48,7 +49,8 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final OutputGuards guards;
     private final BoundWrites boundWrites;
     private final PartitionProbes probes;
-    private final ProducerFences fences;
+    private final SharedRequests<ProducerFences.Fence, Boolean> fences;
+    private final SharedRequests<ProducerStates.Of, List<ProducerState>> producers;
     private final IoThread io;
 
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
@@ -74,7 +76,8 @@ public final class KafkaLog implements Log, AutoCloseable {
                 publishes,
                 clock);
         probes = new PartitionProbes(brokers, connections, timers, settings);
-        fences = new ProducerFences(connections);
+        fences = new SharedRequests<>(new ProducerFences(connections));
+        producers = new SharedRequests<>(new ProducerStates(connections));
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -304,17 +307,17 @@ public final class KafkaLog implements Log, AutoCloseable {
     public void traceProducer(
             Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
         Consumer<Result<ProducerTrace>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> search =
-                leader -> new ProducerSearch(connections, offsets, guards, timers, leader, producerId, answer)
-                        .start(floor, clock::earliestMillis);
-        io.submit(() -> routes.find(partition, Answers.onOk(answer, search)));
+        Consumer<Leader> search = leader -> new ProducerSearch(
+                        connections, offsets, producers, guards, timers, leader, producerId, answer)
+                .start(floor, clock::earliestMillis);
+        io.submitAfterStep(() -> routes.find(partition, Answers.onOk(answer, search)));
     }
 
     @Override
     public void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
         Consumer<Result<Boolean>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> fence = leader -> fences.place(leader, producerId, sequence, answer);
-        io.submit(() -> routes.find(partition, Answers.onOk(answer, fence)));
+        Consumer<Leader> fence = leader -> fences.add(leader, new ProducerFences.Fence(producerId, sequence), answer);
+        io.submitAfterStep(() -> routes.find(partition, Answers.onOk(answer, fence)));
     }
 
     @Override
@@ -377,6 +380,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         reads.dispatch();
         trims.dispatch();
         offsets.dispatch();
+        producers.dispatch();
+        fences.dispatch();
         routes.dispatch();
     }
 

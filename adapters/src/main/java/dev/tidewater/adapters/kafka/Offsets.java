@@ -20,16 +20,18 @@ final class Offsets {
     private final Routes routes;
     private final BrokerViews views;
     private final LeaderCheck leaderCheck;
-    private final OffsetQueries queries;
-    private final OffsetQueries logEnds;
+    private final SharedRequests<Long, Long> queries;
+    private final SharedRequests<Long, Long> logEnds;
+    private final SharedRequests<Integer, Long> epochEnds;
     private final ReplicationChecks replication;
 
     Offsets(Routes routes, Connections connections, Timers timers) {
         this.routes = routes;
         this.views = new BrokerViews(connections, timers);
         this.leaderCheck = new LeaderCheck(views::ask);
-        this.queries = new OffsetQueries(connections, ListOffsetsRequest.CONSUMER_REPLICA_ID);
-        this.logEnds = new OffsetQueries(connections, ListOffsetsRequest.DEBUGGING_REPLICA_ID);
+        this.queries = new SharedRequests<>(new OffsetQueries(connections, ListOffsetsRequest.CONSUMER_REPLICA_ID));
+        this.logEnds = new SharedRequests<>(new OffsetQueries(connections, ListOffsetsRequest.DEBUGGING_REPLICA_ID));
+        this.epochEnds = new SharedRequests<>(new EpochEnds(connections));
         this.replication = new ReplicationChecks(routes, timers, queries, logEnds);
     }
 
@@ -37,6 +39,7 @@ final class Offsets {
         views.dispatch();
         queries.dispatch();
         logEnds.dispatch();
+        epochEnds.dispatch();
     }
 
     void extent(Partition partition, Consumer<Result<Log.Extent>> then) {
@@ -84,6 +87,11 @@ final class Offsets {
     void end(Leader leader, Consumer<Result<Long>> then) {
         leaderCheck.confirm(
                 leader, Answers.onOk(then, _ -> queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then)));
+    }
+
+    /** @see EpochEnds */
+    void endOfEpoch(Leader leader, int epoch, Consumer<Result<Long>> then) {
+        epochEnds.add(leader, epoch, then);
     }
 
     /** Answers a call that was told "out of range", which does not say on which side. */

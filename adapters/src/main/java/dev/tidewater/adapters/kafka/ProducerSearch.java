@@ -12,16 +12,10 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.message.DescribeProducersRequestData;
-import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.DescribeProducersRequest;
-import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /**
@@ -42,6 +36,7 @@ final class ProducerSearch {
 
     private final Connections connections;
     private final Offsets offsets;
+    private final SharedRequests<ProducerStates.Of, List<ProducerState>> states;
     private final OutputGuards guards;
     private final Timers timers;
     private final Leader leader;
@@ -52,6 +47,7 @@ final class ProducerSearch {
     ProducerSearch(
             Connections connections,
             Offsets offsets,
+            SharedRequests<ProducerStates.Of, List<ProducerState>> states,
             OutputGuards guards,
             Timers timers,
             Leader leader,
@@ -59,6 +55,7 @@ final class ProducerSearch {
             Consumer<Result<ProducerTrace>> then) {
         this.connections = connections;
         this.offsets = offsets;
+        this.states = states;
         this.guards = guards;
         this.timers = timers;
         this.leader = leader;
@@ -105,16 +102,7 @@ final class ProducerSearch {
     }
 
     private void describe(Consumer<List<ProducerState>> next) {
-        DescribeProducersRequest.Builder request =
-                new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
-        request.addTopic(partition.topic()).setPartitionIndexes(List.of(partition.index()));
-        ask(request, DescribeProducersResponse.class, response -> {
-            PartitionResponse found =
-                    response.data().topics().getFirst().partitions().getFirst();
-            if (isOk(found.errorCode(), "describe the producers of")) {
-                next.accept(found.activeProducers());
-            }
-        });
+        states.add(leader, ProducerStates.Of.EVERY_PRODUCER, Answers.onOk(then, next));
     }
 
     /** Producer state covers batches that a new leader might lack. The end of the current epoch is the end of those too. */
@@ -130,7 +118,7 @@ final class ProducerSearch {
     }
 
     private void findEndOfEpoch(int epoch, LongConsumer next) {
-        EpochEnds.find(connections, leader, epoch, Answers.onOk(then, next::accept));
+        offsets.endOfEpoch(leader, epoch, Answers.onOk(then, next::accept));
     }
 
     private void awaitReplication(long replicated, long written, long deadlineMillis, ProducerTrace trace) {
@@ -194,11 +182,6 @@ final class ProducerSearch {
         }
         // If there was nothing, compaction has left nothing before the end.
         fetch(scan, next > offset ? next : end, end);
-    }
-
-    private <R extends AbstractResponse> void ask(AbstractRequest.Builder<?> request, Class<R> type, Consumer<R> next) {
-        connections.send(
-                leader.broker(), Lane.QUERY, request, Connections.TIMEOUT_MILLIS, type, Answers.onOk(then, next));
     }
 
     /** Otherwise the search has been ended. */

@@ -43,8 +43,7 @@ final class ReceiptCheck {
                 leader,
                 Answers.onOk(
                         then,
-                        _ -> EpochEnds.find(
-                                connections, leader, receipt.end().leaderEpoch(), Answers.onOk(then, this::judge))));
+                        _ -> offsets.endOfEpoch(leader, receipt.end().leaderEpoch(), Answers.onOk(then, this::judge))));
     }
 
     static void findBatch(

@@ -37,11 +37,15 @@ final class ReplicationChecks {
 
     private final Routes routes;
     private final Timers timers;
-    private final OffsetQueries highWatermarks;
-    private final OffsetQueries logEnds;
+    private final SharedRequests<Long, Long> highWatermarks;
+    private final SharedRequests<Long, Long> logEnds;
     private final Map<String, Topic> topics = new HashMap<>();
 
-    ReplicationChecks(Routes routes, Timers timers, OffsetQueries highWatermarks, OffsetQueries logEnds) {
+    ReplicationChecks(
+            Routes routes,
+            Timers timers,
+            SharedRequests<Long, Long> highWatermarks,
+            SharedRequests<Long, Long> logEnds) {
         this.routes = routes;
         this.timers = timers;
         this.highWatermarks = highWatermarks;
@@ -114,7 +118,8 @@ final class ReplicationChecks {
         });
     }
 
-    private void askEnd(OffsetQueries queries, Leader leader, Consumer<Result<Long>> then, Consumer<Long> next) {
+    private void askEnd(
+            SharedRequests<Long, Long> queries, Leader leader, Consumer<Result<Long>> then, Consumer<Long> next) {
         queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, routes.watching(ifAnswered(then, next)));
     }
 

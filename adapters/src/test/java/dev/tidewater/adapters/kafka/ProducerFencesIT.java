@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -42,12 +45,14 @@ class ProducerFencesIT {
         use(version);
         try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
             assertFencesHold(kafka);
+            assertFencesThatShareRequestsHold(kafka);
 
             // Now there is a coordinator to ask.
             try (KafkaProducer<String, String> stranger = kafka.producer(Map.of("transactional.id", "stranger"))) {
                 stranger.initTransactions();
             }
             assertFencesHold(kafka);
+            assertFencesThatShareRequestsHold(kafka);
         }
     }
 
@@ -97,6 +102,32 @@ class ProducerFencesIT {
         Position end =
                 TruncationIT.publish(kafka, partition, newProducer(kafka), 0).end();
         assertThat(end.offset()).isEqualTo(4);
+    }
+
+    private static void assertFencesThatShareRequestsHold(KafkaFixture kafka) {
+        int partitions = 4;
+        String topic = kafka.createTopic(partitions);
+        List<Long> producers = List.of(newProducer(kafka), newProducer(kafka), newProducer(kafka));
+        for (int index = 0; index < partitions; index++) {
+            TruncationIT.publish(kafka, new Partition(topic, index), newProducer(kafka), 0);
+        }
+        int pairs = partitions * producers.size();
+
+        Result<List<Boolean>> answers = answerTo(kafka, then -> {
+            AllOf<Boolean> all = new AllOf<>(pairs, then);
+            for (int pair = 0; pair < pairs; pair++) {
+                kafka.log.fenceProducer(
+                        new Partition(topic, pair % partitions),
+                        producers.get(pair % producers.size()),
+                        0,
+                        all.part(pair));
+            }
+        });
+
+        assertThat(answers).isEqualTo(Result.ok(Collections.nCopies(pairs, true)));
+        for (int pair = 0; pair < pairs; pair++) {
+            assertRefused(kafka, new Partition(topic, pair % partitions), producers.get(pair % producers.size()), 0);
+        }
     }
 
     private static void assertRefused(KafkaFixture kafka, Partition partition, long producer, int sequence) {

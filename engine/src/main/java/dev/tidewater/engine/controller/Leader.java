@@ -15,6 +15,7 @@ import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.membership.FailureDetector;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.OutputInheritance;
+import dev.tidewater.engine.controller.membership.ScatteredOutputs;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
@@ -277,6 +278,7 @@ final class Leader implements RpcEndpoint.Handler {
             Fallbacks.log(context, report);
             lostTails.onReport(report);
             report.pendingOutputs().forEach(pending -> OutputInheritance.log(context, pending));
+            report.scatteredOutputs().forEach(topic -> ScatteredOutputs.log(context, topic));
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);

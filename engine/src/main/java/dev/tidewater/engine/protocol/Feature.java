@@ -19,6 +19,9 @@ public enum Feature {
     /** A range changes hands while some of its results are unpublished. */
     INHERITED_OUTPUTS(1),
 
+    /** A term publishes only to the partitions that the control log allows it, so that its failover need ask no others. */
+    OUTPUT_SCOPES(1),
+
     /** A result has an id in a header, and may be sent again when nothing shows whether it arrived. */
     OUTPUT_IDS(1),
 

@@ -238,6 +238,7 @@ public sealed interface Message {
      * @param sinceFenceMillis how long ago, at least, an owner was last fenced, if one may have been
      * @param trust empty if there is nothing to say
      * @param pendingOutputs its own, and those of its ranges' earlier owners
+     * @param outputScope the partitions that it may publish to, or empty for all
      */
     @Case(7)
     record Assignment(
@@ -254,7 +255,8 @@ public sealed interface Message {
             @Field(60) Optional<Long> sinceFenceMillis,
             @Field(111) Optional<Trust> trust,
             @Field(115) List<HeldRecord> heldRecords,
-            @Field(260) List<PendingOutputs> pendingOutputs)
+            @Field(260) List<PendingOutputs> pendingOutputs,
+            @Field(261) Optional<PartitionSet> outputScope)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */

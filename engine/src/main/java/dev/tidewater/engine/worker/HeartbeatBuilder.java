@@ -124,7 +124,8 @@ final class HeartbeatBuilder {
                 released.isEmpty() && stored.isEmpty() && pending.isEmpty() ? List.of() : outputs.lateCopies(),
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
-                pending);
+                pending,
+                outputs.topicsOutOfScope());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

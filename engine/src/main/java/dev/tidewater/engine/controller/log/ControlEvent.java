@@ -134,7 +134,7 @@ public sealed interface ControlEvent {
     @Case(22)
     record OutputResumed(@Field(1) Term term, @Field(2) Resumption resumption) implements ControlEvent {}
 
-    /** A step in publishing the results that ranges left behind when they changed hands; see {@link LoggedOutputs}. */
+    /** A change in who may publish what, or has yet to; see {@link LoggedOutputs}. */
     sealed interface OfOutputs extends ControlEvent {}
 
     /** It replaces what was logged for that epoch. With no partitions, all is published. */
@@ -147,6 +147,10 @@ public sealed interface ControlEvent {
 
     @Case(262)
     record FloorFound(@Field(1) LoggedOutputs.Floor floor) implements OfOutputs {}
+
+    /** Every term may publish to all of an output's partitions from now on; see {@link OutputScopes}. */
+    @Case(263)
+    record OutputScattered(@Field(1) String topic) implements OfOutputs {}
 
     /** A step of the one savepoint that is under way; see {@link LoggedSavepoint}. */
     sealed interface OfSavepoint extends ControlEvent {}

@@ -105,6 +105,7 @@ public final class ControlState {
                         timeoutMillis));
                 nextTerm = admission.term().number() + 1;
                 includeJournal(admission.journal());
+                layout.ifPresent(present -> outputs.scopes().onAdmitted(admission.term(), present));
             }
             case ControlEvent.ProbesPassed(int journal, long offset) -> {
                 includeJournal(journal);
@@ -118,6 +119,7 @@ public final class ControlState {
                 }
                 planned.released().forEach(term -> setRole(term, Role.LEAVING));
                 move(planned.moves());
+                layout.ifPresent(present -> outputs.scopes().onPlanned(planned.moves(), present));
             }
             case ControlEvent.Adopted(Epoch epoch) -> {
                 put(tenure(epoch).asAdopted());
@@ -181,6 +183,7 @@ public final class ControlState {
     public static ControlState recoveredFrom(ControlEvent.Restated copy) {
         ControlState state = new ControlState();
         state.restore(copy);
+        state.outputs.scopes().forgetScopes();
         return state;
     }
 

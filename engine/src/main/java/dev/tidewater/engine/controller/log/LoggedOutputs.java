@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** What the control log says of the results that were unpublished when their ranges changed hands. */
+/** What the control log says of where terms may publish, and of the results that were unpublished when their ranges changed hands. */
 public final class LoggedOutputs {
     /** Where a finisher found the end of a partition, before anybody had sent it a record of this term. */
     public record Floor(
@@ -31,30 +31,35 @@ public final class LoggedOutputs {
     public record Restated(
             @Field(1) List<PendingOutputs> pending,
             @Field(2) List<UnfinishedTerm> unfinished,
-            @Field(3) List<Floor> floors) {}
+            @Field(3) List<Floor> floors,
+            @Field(4) List<OutputScopes.Scope> scopes,
+            @Field(5) List<String> scattered) {
+        private static final Restated NOTHING = new Restated(List.of(), List.of(), List.of(), List.of(), List.of());
+    }
 
     private final Map<Epoch, PendingOutputs> pending = new TreeMap<>();
     private final Map<Integer, Set<Epoch>> byInputPartition = new HashMap<>();
     private final Map<Term, Set<Epoch>> byOwner = new TreeMap<>();
     private final Map<Term, UnfinishedTerm> unfinished = new TreeMap<>();
     private final Map<Term, Map<Partition, Floor>> floors = new TreeMap<>();
+    private final OutputScopes scopes = new OutputScopes();
 
     static LoggedOutputs of(Restated restated) {
         LoggedOutputs outputs = new LoggedOutputs();
         restated.pending().forEach(outputs::put);
         restated.unfinished().forEach(outputs::put);
         restated.floors().forEach(outputs::put);
+        outputs.scopes.restore(restated.scopes(), restated.scattered());
         return outputs;
     }
 
     /** Empty if there is nothing to say, as in every job that lacks the feature. */
     Optional<Restated> restate() {
-        if (isEmpty() && floors.isEmpty()) {
-            return Optional.empty();
-        }
         List<Floor> allFloors =
                 floors.values().stream().flatMap(each -> each.values().stream()).toList();
-        return Optional.of(new Restated(List.copyOf(pending.values()), unfinished(), allFloors));
+        Restated all = new Restated(
+                List.copyOf(pending.values()), unfinished(), allFloors, scopes.scopes(), scopes.scattered());
+        return all.equals(Restated.NOTHING) ? Optional.empty() : Optional.of(all);
     }
 
     void apply(ControlEvent.OfOutputs event) {
@@ -62,6 +67,7 @@ public final class LoggedOutputs {
             case ControlEvent.OutputsPending(PendingOutputs outputs) -> put(outputs);
             case ControlEvent.TermUnfinished(UnfinishedTerm term) -> put(term);
             case ControlEvent.FloorFound(Floor floor) -> put(floor);
+            case ControlEvent.OutputScattered(String topic) -> scopes.onScattered(topic);
         }
     }
 
@@ -70,11 +76,17 @@ public final class LoggedOutputs {
     }
 
     void onTermEnded(Term term) {
+        scopes.onTermEnded(term);
         if (!unfinished.containsKey(term)) {
             floors.remove(term);
         }
     }
 
+    public OutputScopes scopes() {
+        return scopes;
+    }
+
+    /** Whether no results are pending. */
     public boolean isEmpty() {
         return pending.isEmpty() && unfinished.isEmpty();
     }

@@ -78,6 +78,7 @@ public final class Assignments {
                     ControlEvent.CallHung _,
                     ControlEvent.StopChanged _,
                     ControlEvent.OutputChanged _,
+                    ControlEvent.OutputScattered _,
                     ControlEvent.FeatureLevelRaised _,
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
@@ -179,7 +180,9 @@ public final class Assignments {
                         fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
                         state.provenance().trustIn(member.code()),
                         heldRecords,
-                        OutputInheritance.listFor(state, term));
+                        OutputInheritance.listFor(state, term),
+                        Optional.of(state.outputs().scopes().of(term, state.layout()))
+                                .filter(scope -> !scope.isAll()));
                 HeartbeatTracker.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {

@@ -100,6 +100,7 @@ final class OutputFinisher {
         lastCommit = commit.number();
         recovery.onCommit(commit);
         tailChecks.onCommit(commit);
+        commit.outputs().forEach(batch -> bringIntoScope(batch.partition()));
     }
 
     /** @see OutputRecovery#finish */
@@ -264,6 +265,13 @@ final class OutputFinisher {
 
     void stop() {
         lifetime.end();
+    }
+
+    /** That is durable before any record leaves, since a finisher sends only after a fence check. */
+    private void bringIntoScope(Partition partition) {
+        if (!state.outputs().scopes().allows(term, partition, state.layout())) {
+            ScatteredOutputs.log(context, partition.topic());
+        }
     }
 
     private void whenStillLeading(Runnable action) {

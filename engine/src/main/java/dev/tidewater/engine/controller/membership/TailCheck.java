@@ -34,8 +34,8 @@ import java.util.stream.Collectors;
 
 /**
  * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. A tail
- * is lost only with a leader, so it asks nothing unless there was an election after the last commit. It then asks every output how far
- * the term's producer got, and waits for all of them, unless an operator ends that.
+ * is lost only with a leader, so it asks nothing unless there was an election after the last commit. It then asks every partition in the term's
+ * scope how far its producer got, and waits for all of them, unless an operator ends that.
  *
  * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
  * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
@@ -112,6 +112,8 @@ final class TailCheck {
     void start(int elections, boolean isWorkerGone, LastBatches.Fences fences) {
         ControlState state = context.state();
         afterAnElection = elections != 0;
+        PartitionSet scope = state.outputs().scopes().of(admission.term(), state.layout());
+        unanswered.keySet().removeIf(partition -> !scope.contains(partition));
         if (state.tails().isAccepted(admission.term())
                 || state.tails().awaitsAcceptance(admission.term())
                 || state.tenuresOf(admission.term()).allMatch(EpochState::isClosed)) {

@@ -57,6 +57,7 @@ public final class TermOutputs {
     private final Publisher publisher;
     private final InheritedOutputs inherited;
     private final LateFloors lateFloors;
+    private final OutputScope scope;
     private final Releases releases;
     private final OutputBackpressure backpressure;
 
@@ -87,10 +88,12 @@ public final class TermOutputs {
         new DuplicateMonitor(ports, publisher.copies()).start(timeout.multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
         this.inherited = new InheritedOutputs(ports, context.admission().term(), publisher::onHoldsNarrowed);
         this.lateFloors = new LateFloors(watch, publisher, ports.witness(), host.restateNow());
+        this.scope = new OutputScope(ports.witness(), host.reportSoon(), publisher::onHoldsNarrowed);
         this.releases = new Releases(context, ranges, publisher, inherited, this::mayLeaveOutputs, host.reportSoon());
         this.backpressure = new OutputBackpressure(publisher, draft, commitSize, ports.witness());
         draft.learnFullPartitionsFrom(backpressure::isFull);
-        publisher.holdFrom(partition -> lateFloors.holds(partition) ? 0 : inherited.firstHeldCommit(partition));
+        publisher.holdFrom(partition ->
+                lateFloors.holds(partition) || scope.holds(partition) ? 0 : inherited.firstHeldCommit(partition));
     }
 
     public InheritedOutputs inherited() {
@@ -100,6 +103,7 @@ public final class TermOutputs {
     /** It must be called before any epoch of the assignment begins. */
     public void onAssignment(Message.Assignment assignment) {
         misplacesKeys = draft.misplacesKeysIn(assignment.layout());
+        scope.onAssigned(assignment.outputScope().orElse(PartitionSet.ALL));
         Map<Epoch, PendingOutputs> listed = new TreeMap<>();
         assignment.pendingOutputs().forEach(pending -> listed.put(pending.epoch(), pending));
         releases.onListed(
@@ -137,6 +141,10 @@ public final class TermOutputs {
     /** What the control log does not have yet. */
     public List<PendingOutputs> unloggedPending() {
         return Stream.concat(releases.unlogged(), inherited.unlogged()).toList();
+    }
+
+    public List<String> topicsOutOfScope() {
+        return scope.wantedTopics();
     }
 
     public boolean isAnyRefused() {
@@ -219,6 +227,7 @@ public final class TermOutputs {
 
     /** Returns whether the commit that has these batches must restate. */
     boolean onSealed(List<OutputBatch> batches) {
+        scope.onSealed(batches);
         return lateFloors.onSealed(batches);
     }
 

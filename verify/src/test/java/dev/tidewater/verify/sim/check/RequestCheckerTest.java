@@ -56,7 +56,8 @@ class RequestCheckerTest {
                 Optional.empty(),
                 Optional.empty(),
                 List.of(),
-                List.of()));
+                List.of(),
+                Optional.empty()));
         ask("0");
         ask("1");
     }
