@@ -236,6 +236,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/worker-gone:
+    post:
+      operationId: workerGone
+      summary: Says that a failed worker's machine is off, so that its failover need not wait for it.
+      description: It accepts no loss. It is refused while the job takes the worker for alive, and once its failover is over.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WorkerGone"}
+            example: {worker: w7, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/raise-feature-level:
     post:
       operationId: raiseFeatureLevel

@@ -22,6 +22,9 @@ public enum Feature {
     /** A term publishes only to the partitions that the control log allows it, so that its failover need ask no others. */
     OUTPUT_SCOPES(1),
 
+    /** The control log holds a platform's word that a worker's machine is off. */
+    GONE_WORKERS(1),
+
     /** A result has an id in a header, and may be sent again when nothing shows whether it arrived. */
     OUTPUT_IDS(1),
 

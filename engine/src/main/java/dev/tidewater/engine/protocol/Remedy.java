@@ -43,6 +43,10 @@ public sealed interface Remedy {
     @Case(33)
     record AcceptLoss() implements Remedy {}
 
+    /** Says that a fenced worker's machine is off, so that its process can send nothing more. It accepts no loss. */
+    @Case(260)
+    record WorkerGone(@Field(1) String worker) implements Remedy {}
+
     /**
      * Goes on with a journal topic that was created again, and with the state that the running workers have.
      *

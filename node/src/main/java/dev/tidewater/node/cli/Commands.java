@@ -52,6 +52,7 @@ public final class Commands {
             "skip-record",
             "retry-record",
             "reject-schema",
+            "worker-gone",
             "accept-loss",
             "accept-store",
             "replace-journal",
@@ -146,6 +147,7 @@ public final class Commands {
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
             case "reject-schema" -> new RejectSchemaCommand();
+            case "worker-gone" -> new WorkerGoneCommand();
             case "accept-loss" -> new AcceptLossCommand();
             case "raise-feature-level" -> new RaiseFeatureLevelCommand();
             case "accept-store" -> new AcceptStoreCommand();

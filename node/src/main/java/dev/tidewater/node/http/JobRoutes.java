@@ -33,6 +33,7 @@ import dev.tidewater.node.document.ResumeOutput;
 import dev.tidewater.node.document.RetryRecord;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
+import dev.tidewater.node.document.WorkerGone;
 import java.util.List;
 import java.util.Map;
 
@@ -61,6 +62,7 @@ final class JobRoutes {
                 Route.post(RejectSchema.PATH, OPERATE, request -> remedy(request.bodyAs(RejectSchema.class))),
                 Route.post(AcceptLoss.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptLoss.class))),
                 Route.post(RaiseFeatureLevel.PATH, OPERATE, request -> remedy(request.bodyAs(RaiseFeatureLevel.class))),
+                Route.post(WorkerGone.PATH, OPERATE, request -> remedy(request.bodyAs(WorkerGone.class))),
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),
                 Route.post(ReplaceJournal.PATH, OPERATE, request -> remedy(request.bodyAs(ReplaceJournal.class))),
                 Route.post(ResumeOutput.PATH, OPERATE, request -> remedy(request.bodyAs(ResumeOutput.class))),

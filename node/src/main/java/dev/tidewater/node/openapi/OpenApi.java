@@ -20,6 +20,7 @@ import dev.tidewater.node.document.RetryRecord;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
+import dev.tidewater.node.document.WorkerGone;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
 import java.io.IOException;
@@ -57,7 +58,8 @@ public final class OpenApi {
             SkipRecord.class,
             RetryRecord.class,
             ResetInput.class,
-            Status.class);
+            Status.class,
+            WorkerGone.class);
 
     private OpenApi() {}
 

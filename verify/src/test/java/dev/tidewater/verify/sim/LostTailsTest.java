@@ -627,6 +627,46 @@ class LostTailsTest extends StagedCounts {
     }
 
     @Test
+    void aPlatformsWordThatTheMachineIsOffEndsTheWaitUnderTheNextLeaderToo() {
+        Machine gone = workerBesideASpare();
+        gone.losePower();
+        electInEveryJournal();
+        electInEveryJournal();
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        pass(6);
+        assertReported("tidewater worker-gone --worker " + gone.workerId());
+
+        assertThat(order(new Remedy.WorkerGone(gone.workerId())).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        restart(cluster.controllers());
+        bringBack.run();
+
+        assertServedWithin(10);
+    }
+
+    @Test
+    void thatWordAcceptsNoLoss() {
+        Machine gone = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        gone.losePower();
+        deliverTheHeldResult();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(6);
+        assertReported(AWAITED_BATCHES);
+
+        assertThat(order(new Remedy.WorkerGone(gone.workerId())).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(3);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void thatWordIsRefusedForAWorkerThatIsAliveOrUnknown() {
+        assertThat(List.of(cluster.workers().getFirst().workerId(), "nobody"))
+                .allMatch(worker -> order(new Remedy.WorkerGone(worker)).kind() == RemedyAnswer.Kind.REFUSED);
+    }
+
+    @Test
     void anOutputsLossIsFoundAfterTheJournalWasReplaced() {
         pass(5);
         cluster.kafka().empty(Cluster.TOPICS.journal());

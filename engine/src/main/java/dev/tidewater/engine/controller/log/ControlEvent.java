@@ -134,6 +134,10 @@ public sealed interface ControlEvent {
     @Case(22)
     record OutputResumed(@Field(1) Term term, @Field(2) Resumption resumption) implements ControlEvent {}
 
+    /** The process of a fenced term has ended, by the word of whoever runs its machine. */
+    @Case(264)
+    record TermGone(@Field(1) Term term) implements OfTails {}
+
     /** A change in who may publish what, or has yet to; see {@link LoggedOutputs}. */
     sealed interface OfOutputs extends ControlEvent {}
 

@@ -49,7 +49,8 @@ public final class LoggedTails {
             @Field(5) List<LostCommits> lostCommits,
             @Field(6) List<Term> acceptedTerms,
             @Field(90) List<Partition> unsurveyed,
-            @Field(155) List<LateEnds> late) {}
+            @Field(155) List<LateEnds> late,
+            @Field(260) List<Term> goneTerms) {}
 
     /** A restatement holds them all, in one record. */
     private static final int MOST_UNCHECKED = 4_096;
@@ -67,6 +68,7 @@ public final class LoggedTails {
     private final Map<Term, Set<Unchecked>> late = new LinkedHashMap<>();
     private final List<LostCommits> lostCommits = new ArrayList<>();
     private final Set<Term> acceptedTerms = new LinkedHashSet<>();
+    private final Set<Term> goneTerms = new LinkedHashSet<>();
     private final Set<Partition> unsurveyed = new LinkedHashSet<>();
 
     static LoggedTails of(Restated restated) {
@@ -77,6 +79,7 @@ public final class LoggedTails {
         tails.unchecked.addAll(restated.unchecked());
         tails.lostCommits.addAll(restated.lostCommits());
         tails.acceptedTerms.addAll(restated.acceptedTerms());
+        tails.goneTerms.addAll(restated.goneTerms());
         tails.unsurveyed.addAll(restated.unsurveyed());
         restated.late().forEach(tails::addLate);
         return tails;
@@ -91,7 +94,8 @@ public final class LoggedTails {
                 lostCommits(),
                 List.copyOf(acceptedTerms),
                 unsurveyed(),
-                LateEnds.pack(late()));
+                LateEnds.pack(late()),
+                List.copyOf(goneTerms));
     }
 
     void apply(ControlEvent.OfTails event) {
@@ -115,6 +119,7 @@ public final class LoggedTails {
                 }
             }
             case ControlEvent.CommitsLost(LostCommits loss) -> lostCommits.add(loss);
+            case ControlEvent.TermGone(Term term) -> goneTerms.add(term);
             case ControlEvent.EndChecked(Unchecked end) -> {
                 unchecked.remove(end);
                 late.computeIfPresent(end.term(), (_, ends) -> ends.remove(end) && ends.isEmpty() ? null : ends);
@@ -135,6 +140,7 @@ public final class LoggedTails {
 
     void onTermEnded(Term term) {
         acceptedTerms.remove(term);
+        goneTerms.remove(term);
     }
 
     /** Those of terms that have ended. */
@@ -197,6 +203,10 @@ public final class LoggedTails {
 
     public boolean awaitsAcceptance(Term term) {
         return lostCommits.stream().anyMatch(loss -> loss.term().equals(term));
+    }
+
+    public boolean isGone(Term term) {
+        return goneTerms.contains(term);
     }
 
     public boolean isAccepted(Term term) {

@@ -8,13 +8,15 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Waits until a fenced term can have no batch on its way to an output. A worker that is paused or cut off may hold one of a commit
- * that the journal has lost, and no search would find it. The wait ends when the worker's process is seen to be gone, a little after
+ * that the journal has lost, and no search would find it. The wait ends when the worker's process is seen or said to be gone, a little after
  * that process has given the term up, or when the term's stamps have grown too old to be taken.
  */
 final class LastBatches {
@@ -76,15 +78,20 @@ final class LastBatches {
         return !over && context.nanos() - sinceNanos > 2 * context.failureTimeoutNanos();
     }
 
-    Optional<String> problem() {
-        return holdsUpTheFailover()
-                ? Optional.of(
-                        "waits until no result of that worker can still be on its way, since its journal may have lost"
-                                + " commits when it changed its leader twice. It goes on by itself once the worker is heard again or its"
-                                + " process is seen to be gone, and at the latest after "
-                                + wholeWait().toSeconds()
-                                + " s. To risk repeated results instead, run 'tidewater accept-loss'")
-                : Optional.empty();
+    Optional<Problem> problem() {
+        if (!holdsUpTheFailover()) {
+            return Optional.empty();
+        }
+        String command = "tidewater worker-gone --worker " + admission.info().id();
+        String text = "waits until no result of that worker can still be on its way, since its journal may have lost"
+                + " commits when it changed its leader twice. It goes on by itself once the worker is heard again or its"
+                + " process is seen to be gone, and at the latest after "
+                + wholeWait().toSeconds()
+                + " s. If its machine is off, run '" + command
+                + "'. To risk repeated results instead, run 'tidewater accept-loss'";
+        return Optional.of(KafkaProblem.JOURNAL_TAIL_UNCHECKED
+                .of(context.journal(admission.journal()), text)
+                .withRemedy(command));
     }
 
     private void tick() {
@@ -98,6 +105,7 @@ final class LastBatches {
         if (context.nanos() >= untilNanos
                 || context.nanos() - sinceNanos >= wholeWait().toNanos()
                 || context.state().tails().isAccepted(admission.term())
+                || context.state().tails().isGone(admission.term())
                 || hasAnHeirAtItsAddress()) {
             over = true;
             onOver.run();

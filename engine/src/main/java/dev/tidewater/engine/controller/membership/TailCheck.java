@@ -20,6 +20,8 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PartitionSet;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -163,15 +165,28 @@ final class TailCheck {
         lastBatches.ifPresent(wait -> wait.onDisconnect(peer));
     }
 
-    /** What holds up the failover, other than an output that does not answer. */
-    Optional<String> describeWait() {
+    /** How it holds up the failover, if it does. */
+    Optional<Problem> problem() {
+        Partition journal = context.journal(admission.journal());
+        return lastBatches
+                .flatMap(LastBatches::problem)
+                .or(() -> describeWait(journal)
+                        .map(why -> KafkaProblem.JOURNAL_TAIL_UNCHECKED
+                                .of(journal, why)
+                                .withRemedy(Problem.ACCEPT_LOSS)));
+    }
+
+    private Optional<String> describeWait(Partition journal) {
         if (awaitsRoom()) {
             return Optional.of(
                     "has no room to watch more outputs for the late results of failed workers. It goes on by itself"
                             + " once those of earlier failovers are too old to arrive. To risk repeated results that are not"
                             + " reported instead, run 'tidewater accept-loss'");
         }
-        return lastBatches.flatMap(LastBatches::problem);
+        return findAwaited()
+                .map(output -> "waits for " + output + " to tell whether " + journal
+                        + " lost commits when its leader changed. It goes on by itself once the outputs answer."
+                        + " To risk repeated results instead, run 'tidewater accept-loss'");
     }
 
     private void fenceIfDue() {

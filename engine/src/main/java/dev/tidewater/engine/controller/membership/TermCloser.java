@@ -136,17 +136,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 .or(() -> readProblem)
                 .map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(journal, why))
                 .or(finisher::problem)
-                .or(this::uncheckedTail)
+                .or(tail::problem)
                 .or(this::lostCheckpoint);
-    }
-
-    private Optional<Problem> uncheckedTail() {
-        return tail.describeWait()
-                .or(() -> tail.findAwaited()
-                        .map(output -> "waits for " + output + " to tell whether " + journal
-                                + " lost commits when its leader changed. It goes on by itself once the outputs answer."
-                                + " To risk repeated results instead, run 'tidewater accept-loss'"))
-                .map(why -> KafkaProblem.JOURNAL_TAIL_UNCHECKED.of(journal, why).withRemedy(Problem.ACCEPT_LOSS));
     }
 
     private Optional<Problem> lostCheckpoint() {
@@ -166,7 +157,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     boolean awaitsAnOutput() {
-        return tail.findAwaited().isPresent() || tail.describeWait().isPresent();
+        return tail.problem().isPresent();
     }
 
     void onJoin(Message.Join join) {

@@ -30,6 +30,7 @@ public final class Remedies {
     private final OutputResumer resumer;
     private final HarmlessDoubts harmlessDoubts;
     private final PartitionAdopter adopter;
+    private final GoneWorkers goneWorkers;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
     private final StoreAcceptor storeAcceptor;
@@ -64,6 +65,7 @@ public final class Remedies {
         this.skipper = new RecordSkipper(context, roster, stuck);
         this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
         this.harmlessDoubts = new HarmlessDoubts(context, roster, resumer);
+        this.goneWorkers = new GoneWorkers(context, roster);
         this.adopter = new PartitionAdopter(context, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
@@ -104,6 +106,7 @@ public final class Remedies {
             case Remedy.SkipRecord skip -> skipper.assess(skip, then);
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
             case Remedy.AcceptLoss _ -> then.accept(repeats.assess(lostTails.assess()));
+            case Remedy.WorkerGone gone -> then.accept(goneWorkers.assess(gone));
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
@@ -121,6 +124,7 @@ public final class Remedies {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
             case Remedy.RetryRecord _ -> true;
             case Remedy.AcceptLoss _ -> true;
+            case Remedy.WorkerGone _ -> true;
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.isSuperseded(applied) || journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
