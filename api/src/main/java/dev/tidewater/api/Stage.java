@@ -122,6 +122,11 @@ public final class Stage<K, V> {
         return parts.startsAfter;
     }
 
+    /** The join with a table that it begins with, unless that goes by event time. */
+    public @Nullable TableLookup<K, V> tableLookup() {
+        return parts.tableLookup;
+    }
+
     /** Whether even what compaction removed from a new job's backlog is a loss. */
     public boolean needsWholeBacklog() {
         return parts.needsWholeBacklog;
@@ -190,6 +195,13 @@ public final class Stage<K, V> {
         }
 
         public Builder<K, V> partitionedBy(Partitioner partitioner) {
+            String name = partitioner.name();
+            boolean isTaken = Stream.of(ClientHash.values())
+                    .anyMatch(known -> known.name().equals(name));
+            if (!(partitioner instanceof ClientHash) && (isTaken || !name.matches("\\w+"))) {
+                throw new IllegalArgumentException("a partitioner cannot be called '" + name
+                        + "'; give it a name of letters, digits and underscores that no constant of Partitioner has");
+            }
             parts.partitioner = partitioner;
             return this;
         }
@@ -323,6 +335,12 @@ public final class Stage<K, V> {
             parts.startsAfter = Stream.concat(parts.startsAfter.stream(), Stream.of(stage))
                     .distinct()
                     .toList();
+            return this;
+        }
+
+        /** Not for jobs. This is how {@code KeyedFlow.join} tells the engine which records of its stage are the table's. */
+        public Builder<K, V> lookingUp(TableLookup<K, V> lookup) {
+            parts.tableLookup = lookup;
             return this;
         }
 
