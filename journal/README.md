@@ -16,6 +16,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [A deposed leader that still answers](decisions/deposed-leaders.md), and [the settings of topics between stages](decisions/topics-between-stages.md)
 - [Inputs that are created again, trimmed or grown](decisions/changing-inputs.md)
 - [Placement](decisions/placement.md)
+- [Binding a batch to its connection and its leader](decisions/bound-batches.md)
+- [Feature levels](decisions/feature-levels.md)
 
 ## State
 - [State in memory](decisions/state-in-memory.md)
@@ -24,6 +26,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Deleting a range of entries](decisions/range-deletions.md)
 - [Big merges](decisions/big-merges.md)
 - [A failover with the working set in the store](decisions/failover-from-the-store.md)
+- [Large keys](decisions/large-keys.md)
 
 ## Other people's jobs
 - [Timers that move with their range](decisions/timers.md)
@@ -32,6 +35,16 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Savepoints](decisions/savepoints.md), and [upgrades](decisions/upgrades.md)
 - [Importing state](decisions/bulk-import.md)
 - [A test kit on the real engine](decisions/test-kit.md), and [a job in a jar](decisions/job-jars.md)
+- [Examples for hand-written codecs](decisions/codec-examples.md)
+- [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
+- [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
+- [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
+- [A join that is behind goes by its sources' timestamps](decisions/joins-that-are-behind.md)
+- [Rows that are not in time order](decisions/late-rows.md)
+- [Dry calls are put off until the watermark is used](decisions/lazy-dry-calls.md)
+- [Another client's partitioner is found and named](decisions/partitioners.md)
+- [Verdicts on unknown schemas](decisions/schema-verdicts.md)
+- [Headers, offsets and tombstones](decisions/whole-records.md)
 
 ## Speed
 - [The baseline](runs/baseline.md)
@@ -48,6 +61,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Floods from callers with no token](decisions/floods.md)
 - [Numbered fields, and reading old savepoints](decisions/numbered-fields.md)
 - [The load generator](decisions/load-generator.md), and [making the peers hard to beat](decisions/fair-peers.md)
+- [A benchmark in which moves collapse](decisions/hard-benchmark.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
@@ -374,8 +388,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TG8](bugs/bug-TG8-default-of-an-oddly-named-field.md). A getter's default blocked its range if Jackson named the property differently
 - [TJ1](bugs/bug-TJ1-another-getter-excused-a-null.md). Another field's getter let a null in JSON state come back as a default
 - [TJ2](bugs/bug-TJ2-default-in-a-class-with-no-setter.md). A getter's default still blocked its range if the class had no setter
-
-**Open**
 - [A2](bugs/bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
 - [K10](bugs/bug-K10-event-from-the-future.md). One event from the future made its partition late for good
 - [L11](bugs/bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
@@ -383,16 +395,23 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [V3](bugs/bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
 - [K23](bugs/bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
 - [L5](bugs/bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
-- [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
-- [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
-- [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
-- [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
 - [H22](bugs/bug-H22-probes-in-unused-journals.md). Probes of clocks stay in journal partitions that no term uses
 - [I10](bugs/bug-I10-lost-output-tail-on-kafka-3-9.md). On Kafka 3.9 an output's lost tail could go unreported
 - [X20](bugs/bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md). Notes that did not fit blocked an upgraded job after a crash or a merge
+- [TF4](bugs/bug-TF4-three-growths-and-few-keys.md). After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys
+- [TF5](bugs/bug-TF5-missing-primitive-beside-a-setter.md). A missing primitive can be read as 0 if its class has a setter or a creator
+- [EV1](bugs/bug-EV1-noexec-taken-for-damage.md). With a `noexec` temporary directory, sound input was taken for damage
+- [W251](bugs/bug-W251-late-records-dropped-by-a-skip.md). A skip of all late records dropped those that the dead letters could have taken
+- [W252](bugs/bug-W252-records-of-1969.md). Records with no Kafka timestamp went to a window of 1969
+
+**A limit that the guarantees state**
+- [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
+
+**Open**
+- [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
+- [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
+- [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K67](bugs/bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
 - [K68](bugs/bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
-- [TF4](bugs/bug-TF4-three-growths-and-few-keys.md). After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys
-- [TF5](bugs/bug-TF5-missing-primitive-beside-a-setter.md). A missing primitive can be read as 0 if its class has a setter or a creator
