@@ -44,6 +44,8 @@ spec:
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: POD_IP
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
+            - name: TIDEWATER_MACHINE
+              valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
             # With no CPU limit, the JVM would size its pools for the whole machine.
             - { name: TIDEWATER_WORKER_OPTS, value: -Xmx3g -XX:ActiveProcessorCount=2 }
           # No CPU limit, since throttling is latency. What memory the JVM leaves caches its runs.

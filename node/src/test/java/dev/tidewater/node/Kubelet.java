@@ -72,7 +72,7 @@ final class Kubelet implements AutoCloseable {
                 .getEnvFrom()
                 .forEach(from ->
                         environment.putAll(sources.get(from.getSecretRef().getName())));
-        Map<String, String> fields = Map.of("metadata.name", name, "status.podIP", address);
+        Map<String, String> fields = Map.of("metadata.name", name, "status.podIP", address, "spec.nodeName", "node");
         for (V1EnvVar variable : container.getEnv()) {
             environment.put(
                     variable.getName(),

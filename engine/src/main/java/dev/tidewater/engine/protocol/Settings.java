@@ -18,6 +18,7 @@ import java.time.Duration;
  * @param failureTimeout the silence after which a worker is fenced; other waits are derived from it
  * @param collectionInterval how often the controller collects garbage
  * @param callTimeout how long one call of the job's code may keep the engine's thread, before it counts as hung
+ * @param latencyObjective the job is unhealthy while an event has waited for longer than this
  */
 public record Settings(
         Duration commitInterval,
@@ -31,7 +32,8 @@ public record Settings(
         Duration moveDeadline,
         Duration failureTimeout,
         Duration collectionInterval,
-        Duration callTimeout) {
+        Duration callTimeout,
+        Duration latencyObjective) {
 
     /** What one event may write and emit, with its key. The event that fills a commit can add this much to it. */
     public static final int MOST_EVENT_BYTES = 8 << 20;
@@ -64,6 +66,36 @@ public record Settings(
             Duration.ofMillis(1500),
             Duration.ofSeconds(5),
             Duration.ofSeconds(30));
+
+    /** With the defaults for how trouble is judged and borne. */
+    public Settings(
+            Duration commitInterval,
+            int commitBytes,
+            long cacheBytes,
+            long snapshotJournalBytes,
+            Duration snapshotAge,
+            int blockBytes,
+            int transferChunkBytes,
+            long transferBytesPerSecond,
+            Duration moveDeadline,
+            Duration failureTimeout,
+            Duration collectionInterval,
+            Duration callTimeout) {
+        this(
+                commitInterval,
+                commitBytes,
+                cacheBytes,
+                snapshotJournalBytes,
+                snapshotAge,
+                blockBytes,
+                transferChunkBytes,
+                transferBytesPerSecond,
+                moveDeadline,
+                failureTimeout,
+                collectionInterval,
+                callTimeout,
+                Duration.ofSeconds(5));
+    }
 
     /** A worker's memory for all the input that it has asked for and not yet processed. */
     public long inputBytes() {

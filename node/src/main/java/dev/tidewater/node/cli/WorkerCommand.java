@@ -1,10 +1,13 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.host.Node;
+import dev.tidewater.node.host.NodeConfig;
+import dev.tidewater.node.host.WorkerName;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +33,15 @@ final class WorkerCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             description = "For other nodes. Default: a free port on loopback.")
     private Endpoint listen = new Endpoint(Endpoint.LOOPBACK, 0);
+
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "The machine that it runs on, such as a pod's node. Default: the host that it advertises.")
+    private Optional<String> machine = Optional.empty();
+
+    @Option(names = "--zone", paramLabel = "NAME", description = "The zone or rack of that machine. Default: none.")
+    private Optional<String> zone = Optional.empty();
 
     @Option(
             names = "--warm-up",
@@ -58,9 +70,10 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        NodeConfig config = node.toConfig(listen);
         Node.runWorker(
-                node.toConfig(listen),
-                id,
+                config,
+                new WorkerName(id, machine.orElse(config.advertisedHost()), zone),
                 directory.toAbsolutePath().normalize(),
                 Duration.ofSeconds(Math.max(0, warmUpSeconds)),
                 drainTimeout,

@@ -93,7 +93,12 @@ public final class Node {
 
     /** Returns when the worker is dismissed. */
     public static void runWorker(
-            NodeConfig config, String id, Path directory, Duration warmUp, Duration drainTimeout, boolean awaitOutputs)
+            NodeConfig config,
+            WorkerName name,
+            Path directory,
+            Duration warmUp,
+            Duration drainTimeout,
+            boolean awaitOutputs)
             throws IOException {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
@@ -106,7 +111,7 @@ public final class Node {
                             node.defences.peers(),
                             directory.resolve(WorkerDirectory.WARM_UP),
                             warmUp));
-            node.work(id, directory, disk, drill, drainTimeout, awaitOutputs);
+            node.work(name, directory, disk, drill, drainTimeout, awaitOutputs);
         }
     }
 
@@ -121,7 +126,7 @@ public final class Node {
     }
 
     private void work(
-            String id,
+            WorkerName name,
             Path directory,
             WorkerDirectory disk,
             Optional<WarmUp> drill,
@@ -136,8 +141,14 @@ public final class Node {
             Services.prepareTopics(config, Optional.empty(), OptionalInt.empty(), api::waitsFor);
         }
         Ports ports = ports(Services.openLog(config, loop), network, disk);
+        String id = name.id();
         WorkerInfo info = new WorkerInfo(
-                id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
+                        id,
+                        network.address(),
+                        api.url(),
+                        ProcessHandle.current().pid(),
+                        directory.toString())
+                .locatedAt(Optional.of(name.host()), name.zone());
         ResidentCode.lock();
         LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
         CompletableFuture<Boolean> granted = new CompletableFuture<>();

@@ -23,44 +23,38 @@ import org.junit.jupiter.api.Test;
 
 class HealthTest {
     @Test
-    void aWorkerIsBehindByItsOwnShareOfAPartitionsLag() {
-        assertThat(withLag(10_000)).isEqualTo(new Health(true, List.of()));
-        assertThat(withLag(20_000))
-                .isEqualTo(new Health(false, List.of("w1 has about 50 s of input waiting, at its present rate")));
-    }
-
-    @Test
     void aRecordThatAProblemQuotesCannotSteerATerminal() {
-        assertThat(withLag(0, "bad \033[2J\nforged").reasons()).containsExactly("bad  [2J forged");
+        assertThat(Health.of(job(1, "bad \033[2J\nforged")).reasons()).containsExactly("bad  [2J forged");
     }
 
     @Test
     void theStatusHasCodesBesideItsTextsEvenOneThatThisBuildDoesNotKnow() {
-        byte[] json = Json.write(Status.of(jobWithLag(20_000, "it is\nbroken"), 0, "", ""));
+        byte[] json = Json.write(Status.of(job(1, "it is\nbroken"), 0, "", ""));
 
         assertThat(new String(json, StandardCharsets.UTF_8))
                 .contains(
                         "\"problems\":[\"it is broken\"]",
-                        "\"coded_problems\":[{\"code\":\"of-a-later-build\",\"subject\":\"w1\",\"remedy\":\"tidewater mend\",\"text\":\"it is broken\"}",
-                        "{\"code\":\"worker-lagging\",\"subject\":\"w1\",\"remedy\":null,");
+                        "\"coded_problems\":[{\"code\":\"of-a-later-build\",\"subject\":\"w1\",\"remedy\":\"tidewater mend\",\"text\":\"it is broken\"}");
         assertThat(Json.read(json, Status.class).codedProblems().orElseThrow())
                 .map(Problem::code)
-                .containsExactly("of-a-later-build", "worker-lagging");
+                .containsExactly("of-a-later-build");
     }
 
-    private static Health withLag(long lag, String... problems) {
-        return Health.of(jobWithLag(lag, problems));
+    @Test
+    void aJobWithNoProblemIsHealthyOnceItIsStarted() {
+        assertThat(Health.of(job(1))).isEqualTo(new Health(true, List.of()));
+        assertThat(Health.reasonsOf(job(0))).map(Problem::code).containsExactly("job-not-started");
     }
 
     /** A quarter of a partition, at 100 events a second. */
-    private static JobStatus jobWithLag(long lag, String... problems) {
+    private static JobStatus job(int wantedWorkers, String... problems) {
         Range quarter = new Range(0, new Slice(0, Keys.HASH_LIMIT / 4));
         RangeStatus range = new RangeStatus(
                 quarter,
                 new Epoch(1),
                 RangeStatus.Phase.LANDING,
                 0,
-                lag,
+                0,
                 Optional.empty(),
                 List.of(100L),
                 0,
@@ -78,7 +72,7 @@ class HealthTest {
                 "job",
                 address,
                 List.of(new JobStatus.Stage("in", "in", new StageIds(0, 1, List.of()), false, List.of())),
-                1,
+                wantedWorkers,
                 new JobStatus.Capacity("manual", 1, Optional.empty()),
                 true,
                 new JobStatus.Plan(1, "", 0, false, 1, 0, 1, 0),

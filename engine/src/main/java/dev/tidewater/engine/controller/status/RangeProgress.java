@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.protocol.ArrivalTimes;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -50,6 +51,12 @@ final class RangeProgress {
 
         int ownersLost;
 
+        /** It outlasts an owner, so that a move does not make a backlog young again. */
+        ArrivalTimes arrivals = new ArrivalTimes();
+
+        /** The age of its oldest unanswered event, as of the last sample. */
+        long oldestEventNanos;
+
         /** Whether this leader has seen it move, or found it with nothing to do. Until then it may have been stalled for hours. */
         boolean seenWell;
 
@@ -78,7 +85,7 @@ final class RangeProgress {
                 + 2 * context.settings().commitInterval().toNanos();
     }
 
-    /** The whole job's lag, or -1 if that is not known, and how long input has waited for a range that does not move. */
+    /** The whole job's lag, or -1 if that is not known, and the age of its oldest unanswered event. */
     record Backlog(long lag, long waitedMillis) {}
 
     /** Must be called about once a second. */
@@ -93,6 +100,8 @@ final class RangeProgress {
                 RangeStatus range = statusOf(tenure);
                 Track track = trackOf(tenure);
                 ranges.add(range);
+                measureAge(range, track, now);
+                waitedNanos = Math.max(waitedNanos, track.oldestEventNanos);
                 if (now - track.wellNanos >= TRUST_NANOS) {
                     doubted.add(tenure.range().partition());
                     boolean readable = !range.waitsFor().equals(Optional.of(Wait.TRANSACTION));
@@ -103,6 +112,21 @@ final class RangeProgress {
         ends.beginRound(doubted);
         return new Backlog(
                 RangeStatus.lagOf(ranges), Duration.ofNanos(waitedNanos).toMillis());
+    }
+
+    /** Records behind an open transaction have not arrived yet, and a preload file's offsets say nothing of Kafka's. */
+    private static void measureAge(RangeStatus range, Track track, long now) {
+        if (range.offset() < 0 || range.waitsFor().equals(Optional.of(Wait.TRANSACTION))) {
+            track.arrivals = new ArrivalTimes();
+        } else if (range.lag() != RangeStatus.UNKNOWN) {
+            track.arrivals.onEnd(range.offset() + range.lag(), now);
+        }
+        track.oldestEventNanos = track.arrivals.ageNanos(range.offset(), now);
+    }
+
+    /** It is known to within a second or so. */
+    Duration oldestEventOf(RangeStatus range) {
+        return Duration.ofNanos(trackOf(state.tenure(range.epoch())).oldestEventNanos);
     }
 
     /** Sees an event before it is applied. */
@@ -218,7 +242,11 @@ final class RangeProgress {
         state.currentIn(move.range()).forEach(tenure -> {
             statusOf(tenure);
             Track before = trackOf(tenure);
-            next.offset = Math.min(next.offset, before.offset);
+            if (before.offset < next.offset) {
+                next.offset = before.offset;
+                next.arrivals = before.arrivals.copy();
+                next.oldestEventNanos = before.oldestEventNanos;
+            }
             next.end = Math.max(next.end, before.end);
             next.ownersLost = Math.max(next.ownersLost, before.ownersLost);
             // The wait for the job's first plan is no stall.

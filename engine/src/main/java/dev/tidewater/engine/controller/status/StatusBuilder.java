@@ -258,14 +258,17 @@ public final class StatusBuilder {
         problems.addAll(topicSettings.problems());
         problems.addAll(outputSizes.problems());
         Stalls stalls = new Stalls();
+        LateRanges late = new LateRanges(context.settings().latencyObjective());
         for (JobStatus.Worker worker : workers) {
             addProblemsOf(worker, problems);
-            worker.ranges()
-                    .forEach(
-                            range -> stalls.add(range, Optional.of(worker.info().id())));
+            for (RangeStatus range : worker.ranges()) {
+                stalls.add(range, Optional.of(worker.info().id()));
+                late.add(range, worker.info().id(), ranges.oldestEventOf(range));
+            }
         }
         unowned.forEach(range -> stalls.add(range, Optional.empty()));
         problems.addAll(stalls.problems());
+        late.problem().ifPresent(problems::add);
         if (problems.isEmpty() && rangesOf(workers, unowned).anyMatch(ranges::isUnproven)) {
             problems.add(JobProblem.CONTROLLER_TAKING_OVER.of(
                     context.topics().job(),

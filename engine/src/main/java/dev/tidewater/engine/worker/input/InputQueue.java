@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.input;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.ArrivalTimes;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -90,6 +91,7 @@ public final class InputQueue {
     private final PartitionCheck partitionCheck;
     private final LongSupplier nanos;
     private final Deque<Share> shares = new ArrayDeque<>();
+    private final ArrivalTimes arrivals = new ArrivalTimes();
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
     private @Nullable AppendTimes appendTimes;
@@ -289,6 +291,11 @@ public final class InputQueue {
         return distance(position(), endOffset);
     }
 
+    /** How long this term has known of the record at a committed offset, read or not. The offset must not go back. */
+    public long ageNanos(long committedOffset, long nowNanos) {
+        return heldBack && isEmpty() ? 0 : arrivals.ageNanos(committedOffset, nowNanos);
+    }
+
     /** How much is left of a preload file cannot be told from its offsets, so it counts as the whole partition. */
     private static long distance(long offset, long end) {
         return PreloadOffsets.contains(offset) ? Math.max(1, end) : Math.max(0, end - offset);
@@ -476,6 +483,7 @@ public final class InputQueue {
     void offer(InputBatch batch, int namedEpoch) {
         Records records = batch.records();
         endOffset = Math.max(endOffset, records.endOffset());
+        arrivals.onEnd(endOffset, batch.readNanos());
         offered = true;
         watchedEnd = UNSEEN;
         if (!reaches(batch) || reading == RangeStatus.Reading.TRUNCATED) {

@@ -279,6 +279,11 @@ public final class RangeProcessor {
                 countedOnly ? counted.offsetOf(hash) : Math.max(position(), sealed.offsetOf(hash)));
     }
 
+    /** The age of the oldest event that no commit has answered yet, or 0 if there is none. {@link #waitsFor} says why it waits. */
+    public long oldestEventNanos(long nowNanos) {
+        return input.ageNanos(counted.offset(), nowNanos);
+    }
+
     RangeStatus status() {
         Optional<LoopingCall> looping = window.looping();
         return new RangeStatus(
@@ -306,7 +311,7 @@ public final class RangeProcessor {
         return join == null ? Optional.empty() : join.problem(workshop.stages().layout(), loop.nanos());
     }
 
-    private Optional<Wait> waitsFor() {
+    public Optional<Wait> waitsFor() {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
