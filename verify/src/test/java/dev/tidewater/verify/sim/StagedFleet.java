@@ -55,6 +55,7 @@ abstract class StagedFleet {
     private final Map<String, Long> counts = new HashMap<>();
     private long longestWaitNanos;
     private int hotEventsPerRound;
+    private long hotKeyBusyUntilNanos;
     private boolean sending;
 
     StagedFleet(int partitions, Settings settings) {
@@ -160,10 +161,12 @@ abstract class StagedFleet {
                 .writing(COUNTS)
                 .process((key, _, context) -> {
                     if (hotEventsPerRound > 0 && key.equals(HOT_KEY)) {
+                        long now = world.timeline().now();
+                        hotKeyBusyUntilNanos = Math.max(hotKeyBusyUntilNanos, now) + MILLIS / 2;
                         cluster.workers().stream()
                                 .filter(machine ->
                                         machine.host().equals(world.timeline().speaker()))
-                                .forEach(machine -> machine.loop().occupy(400 * MILLIS));
+                                .forEach(machine -> machine.loop().occupy(hotKeyBusyUntilNanos - now));
                     }
                     long count = context.state(COUNT).orElse(0L) + 1;
                     context.state(COUNT).set(count);
