@@ -4,7 +4,8 @@
 #
 #   verify/rolling-upgrade.sh EARLIER_DISTRIBUTION [ITS_FEATURE_LEVEL]
 #
-# It takes four minutes, and the ports 17000 to 17199 of the loopback address.
+# The builds must talk to each other, which f82a90be and this one do not. It takes seven minutes,
+# and the ports 17000 to 17199 of the loopback address.
 set -euo pipefail
 
 [ $# -ge 1 ] || { sed -n '5s/^# */usage: /p' "$0" >&2; exit 2; }
@@ -88,9 +89,9 @@ for node in "${nodes[@]}"; do
 done
 for node in "${nodes[@]}"; do await is_ready "$node"; done
 "$earlier" rescale 3 "--url=$urls"
-track checker "$this" chaos "--bootstrap=$kafka" "--url=$urls" --duration=3m --min-workers=2 --max-workers=3 "--dir=$dir/record" &
+track checker "$this" chaos "--bootstrap=$kafka" "--url=$urls" --duration=5m --min-workers=2 --max-workers=3 "--dir=$dir/record" &
 checker=$!
-load_ends=$((SECONDS + 180))
+load_ends=$((SECONDS + 300))
 sleep 10
 
 roll "$this" TERM

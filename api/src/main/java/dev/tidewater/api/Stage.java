@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.spi.Expiry;
+import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -67,6 +68,16 @@ public final class Stage<K, V> {
     /** Whether its Kafka topic holds the rows of a table, which a new job loads whole even if the topic has gained partitions. */
     public boolean readsTable() {
         return !parts.isInternal && (parts.readsTable || parts.takesTombstones);
+    }
+
+    /** Whether its input feeds the table of a join as of event time. The last of its {@link #onLate} functions then passes late rows on. */
+    public boolean readsVersions() {
+        return parts.readsVersions;
+    }
+
+    /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
+    boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
+        return parts.takesOnlyRowsFrom.contains(sender.name());
     }
 
     /** Whether it goes on past records that compaction removed before they were read. */
@@ -165,6 +176,7 @@ public final class Stage<K, V> {
             copy.onFailure = OnFailure.DEAD_LETTER;
             copy.startsAfter = List.of();
             copy.needsWholeBacklog = false;
+            copy.readsVersions = false;
         });
     }
 
@@ -224,6 +236,18 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> readingTable() {
             parts.readsTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#readsVersions}. */
+        public Builder<K, V> readingVersions() {
+            parts.readsVersions = true;
+            return this;
+        }
+
+        /** Not for jobs. A join names the stages that send it only its table's rows. */
+        public Builder<K, V> takingOnlyRowsFrom(List<String> senders) {
+            parts.takesOnlyRowsFrom = List.copyOf(senders);
             return this;
         }
 

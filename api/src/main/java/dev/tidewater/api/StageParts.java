@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,14 @@ final class StageParts<K, V> implements Cloneable {
     boolean readsTable;
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
+    boolean readsVersions;
 
     @Nullable
     EventTime<V> eventTime;
 
     List<KeyedFunction<K, V>> onLate = List.of();
     List<String> startsAfter = List.of();
+    List<String> takesOnlyRowsFrom = List.of();
 
     List<StateSpec> states = List.of();
 

@@ -1,7 +1,7 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.TableLookup;
+import dev.tidewater.api.spi.TableLookup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,13 +109,24 @@ public final class KeyedFlow<K, V> {
         }
         ToLongFunction<T> timeField = both.inTimeOrder ? table.timing().field() : null;
         boolean ordersTombstones = timeField != null && table.timing().hasTombstones();
+        boolean backdates = changes.route.feeds().stream().allMatch(Feed::isLateByTheClock);
         Name claimed = route.pipeline().claim(name);
         Branches<K, R> results = new Branches<>();
         TableJoin<K, V, T, R> operator = new TableJoin<>(
-                claimed, changes.valueCodec(), changes.inTimeOrder, timeField, ordersTombstones, joiner, results);
+                claimed,
+                changes.valueCodec(),
+                changes.inTimeOrder,
+                timeField,
+                ordersTombstones,
+                backdates,
+                joiner,
+                results);
         Flow<K, R> joined = both.attach(claimed, operator, results, null);
         if (both.inTimeOrder) {
             table.needEveryChange();
+            changes.route.feeds().stream()
+                    .filter(rows -> rows.late().getHere())
+                    .forEach(rows -> rows.stage().builder().readingVersions());
         } else {
             joined.stage().lookUp(operator.asLookup(startAfter(changes.route)));
         }
@@ -127,7 +138,8 @@ public final class KeyedFlow<K, V> {
 
     /**
      * Joins each record with the table as it was at the record's timestamp, changes at that very time included. Results
-     * wait for the watermarks of both sides, and do not depend on which side is read first.
+     * wait for the watermarks of both sides, and do not depend on which side is read first. The rows that the table's topic holds
+     * when a new job begins may be in any order.
      */
     public <T, R> Flow<K, R> joinAsOf(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
         return inTimeOrder().join(name, table, joiner);
@@ -148,6 +160,10 @@ public final class KeyedFlow<K, V> {
                         null,
                         (named, next) ->
                                 new IntervalJoin<>(named, bounds, valueCodec(), other.valueCodec(), joiner, next));
+    }
+
+    KeyedFlow<K, V> withLate() {
+        return new KeyedFlow<>(route.withLate(), inTimeOrder);
     }
 
     Codec<V> valueCodec() {

@@ -344,6 +344,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
+        workshop.stages().versionLoads().update(assignment.layout());
         workshop.stages().joins().update(assignment.layout());
         workshop.committer().outputs().onAssignment(assignment);
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());

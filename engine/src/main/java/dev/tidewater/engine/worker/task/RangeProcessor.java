@@ -266,6 +266,12 @@ public final class RangeProcessor {
         return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
     }
 
+    /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
+    public boolean isLoadingVersions() {
+        return position()
+                < workshop.stages().versionLoads().endOf(sealed.range().partition());
+    }
+
     /** No crash can take this back, so even a stale read may go by it. */
     public long committedWatermarkOf(int hash) {
         return counted.watermarkOf(hash);
@@ -277,6 +283,11 @@ public final class RangeProcessor {
                 view,
                 sealed.epoch(),
                 countedOnly ? counted.offsetOf(hash) : Math.max(position(), sealed.offsetOf(hash)));
+    }
+
+    /** The age of the oldest event that no commit has answered yet, or 0 if there is none. {@link #waitsFor} says why it waits. */
+    public long oldestEventNanos(long nowNanos) {
+        return input.ageNanos(counted.offset(), nowNanos);
     }
 
     RangeStatus status() {
@@ -306,7 +317,7 @@ public final class RangeProcessor {
         return join == null ? Optional.empty() : join.problem(workshop.stages().layout(), loop.nanos());
     }
 
-    private Optional<Wait> waitsFor() {
+    public Optional<Wait> waitsFor() {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
