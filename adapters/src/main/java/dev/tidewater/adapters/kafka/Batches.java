@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import java.util.Arrays;
 import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.wire.ByteReader;
@@ -9,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -49,11 +49,18 @@ final class Batches {
         ByteUtils.writeVarint(NO_KEY, batch);
         ByteUtils.writeVarint(value.length, batch);
         batch.put(value).put(/* headers */ (byte) 0);
-        return close(packQuickly(batch.flip(), quick), RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_SEQUENCE, 1, timestamp);
+        return close(
+                packQuickly(batch.flip(), quick), RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_SEQUENCE, 1, timestamp);
     }
 
     static MemoryRecords ofOutputs(
-            long producerId, int firstSequence, int count, byte[] records, Compression compression, BatchCompressor quick, long timestamp) {
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Compression compression,
+            BatchCompressor quick,
+            long timestamp) {
         ByteBuffer plain = copyOutputs(count, records);
         Body body = compression == Compression.TIGHT ? packTightly(plain) : packQuickly(plain, quick);
         return close(body, producerId, firstSequence, count, timestamp);
@@ -107,8 +114,7 @@ final class Batches {
 
     private static ByteBuffer open(int bytes, int count) {
         int mostPrefixBytes = MOST_VARINT_BYTES + ZEROED_BYTES + ByteUtils.sizeOfVarint(count);
-        return PLAIN.take(HEADER_BYTES + bytes + count * mostPrefixBytes)
-                .position(HEADER_BYTES);
+        return PLAIN.take(HEADER_BYTES + bytes + count * mostPrefixBytes).position(HEADER_BYTES);
     }
 
     /** @param size that of the key, value and headers that follow */

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -48,8 +49,9 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final OutputGuards guards;
     private final BoundWrites boundWrites;
     private final PartitionProbes probes;
-    private final ProducerFences fences;
     private final Compressors compressors;
+    private final SharedRequests<ProducerFences.Fence, Boolean> fences;
+    private final SharedRequests<ProducerStates.Of, List<ProducerState>> producers;
     private final IoThread io;
 
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
@@ -75,8 +77,9 @@ public final class KafkaLog implements Log, AutoCloseable {
                 publishes,
                 clock);
         probes = new PartitionProbes(brokers, connections, timers, settings);
-        fences = new ProducerFences(connections);
         compressors = new Compressors(config.originals());
+        fences = new SharedRequests<>(new ProducerFences(connections));
+        producers = new SharedRequests<>(new ProducerStates(connections));
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -126,10 +129,12 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
-    public void allowZstd() {io.submit(compressors::allowZstd);}
+    public void allowZstd() {
+        io.submit(compressors::allowZstd);
+    }
 
-@Override
-public Optional<String> throttling() {
+    @Override
+    public Optional<String> throttling() {
         return connections.throttling();
     }
 
@@ -275,7 +280,8 @@ public Optional<String> throttling() {
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stampMillis),
+                () -> Batches.ofOutputs(
+                        producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stampMillis),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }
@@ -295,7 +301,8 @@ public Optional<String> throttling() {
         BoundWrites.Batch batch = new BoundWrites.Batch(
                 partition,
                 records.length,
-                stamp -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stamp),
+                stamp -> Batches.ofOutputs(
+                        producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stamp),
                 stampMillis,
                 made,
                 made.nanos() - binding.evidenceAgeNanos().getAsLong(),
@@ -309,17 +316,17 @@ public Optional<String> throttling() {
     public void traceProducer(
             Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
         Consumer<Result<ProducerTrace>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> search =
-                leader -> new ProducerSearch(connections, offsets, guards, timers, leader, producerId, answer)
-                        .start(floor, clock::earliestMillis);
-        io.submit(() -> routes.find(partition, Answers.onOk(answer, search)));
+        Consumer<Leader> search = leader -> new ProducerSearch(
+                        connections, offsets, producers, guards, timers, leader, producerId, answer)
+                .start(floor, clock::earliestMillis);
+        io.submitAfterStep(() -> routes.find(partition, Answers.onOk(answer, search)));
     }
 
     @Override
     public void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
         Consumer<Result<Boolean>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> fence = leader -> fences.place(leader, producerId, sequence, answer);
-        io.submit(() -> routes.find(partition, Answers.onOk(answer, fence)));
+        Consumer<Leader> fence = leader -> fences.add(leader, new ProducerFences.Fence(producerId, sequence), answer);
+        io.submitAfterStep(() -> routes.find(partition, Answers.onOk(answer, fence)));
     }
 
     @Override
@@ -383,6 +390,8 @@ public Optional<String> throttling() {
         reads.dispatch();
         trims.dispatch();
         offsets.dispatch();
+        producers.dispatch();
+        fences.dispatch();
         routes.dispatch();
     }
 

@@ -1,9 +1,9 @@
 package dev.tidewater.adapters.kafka;
 
-import org.apache.kafka.common.record.internal.CompressionType;
 import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
+import org.apache.kafka.common.record.internal.CompressionType;
 
 /**
  * Compresses a batch's records as Kafka expects them. Kafka's own stream does the same, but allocates 128 KB for each

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Compresses batches with one zstd context, where Kafka's own stream sets one up for each. Only one thread may use it. */
 final class ZstdFrames implements BatchCompressor, AutoCloseable {
     /** If not, this process writes LZ4, and reads what others wrote with {@link #readInJava}. */
-    static final boolean IS_LOADED = NativeCompression.problemWith(CompressionType.ZSTD).isEmpty();
+    static final boolean IS_LOADED =
+            NativeCompression.problemWith(CompressionType.ZSTD).isEmpty();
 
     private static final int LEVEL = 1;
 

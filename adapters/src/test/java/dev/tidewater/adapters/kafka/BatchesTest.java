@@ -1,7 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import org.junit.jupiter.api.Test;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +9,13 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,8 +27,8 @@ class BatchesTest {
         "500, 0, NONE",
         "5000, 0, LZ4",
         "65536, 0, LZ4",
-"5000, 0, ZSTD",
-"4000000, 150000, ZSTD",
+        "5000, 0, ZSTD",
+        "4000000, 150000, ZSTD",
         "300000, 150000, LZ4",
         "300000, 300000, NONE"
     })
@@ -58,7 +58,8 @@ class BatchesTest {
             written.add((40 + i) + ": key " + i + " = value " + i);
         }
 
-        RecordBatch batch = onlyBatch(Batches.ofOutputs(9, 40, count, records.toArray(), asked, compressorFor(expected), 7));
+        RecordBatch batch =
+                onlyBatch(Batches.ofOutputs(9, 40, count, records.toArray(), asked, compressorFor(expected), 7));
 
         assertThat(batch.compressionType()).isEqualTo(expected);
         assertThat(batch.producerId()).isEqualTo(9);

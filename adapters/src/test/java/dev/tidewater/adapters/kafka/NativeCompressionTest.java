@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -88,7 +88,8 @@ class NativeCompressionTest {
             try (Compressors compressors = new Compressors(Map.of())) {
                 compressors.allowZstd();
                 MemoryRecords written = Batches.ofOne(new byte[5000], compressors.ofJournal(), 1);
-                System.out.println("writes " + written.batches().iterator().next().compressionType());
+                System.out.println(
+                        "writes " + written.batches().iterator().next().compressionType());
             }
             System.out.println("epoll: " + Epoll.isAvailable());
         }

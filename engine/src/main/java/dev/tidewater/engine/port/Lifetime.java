@@ -160,10 +160,12 @@ public final class Lifetime {
         }
 
         @Override
-        public void allowZstd() {outer.log().allowZstd();}
+        public void allowZstd() {
+            outer.log().allowZstd();
+        }
 
-@Override
-public Optional<String> throttling() {
+        @Override
+        public Optional<String> throttling() {
             return outer.log().throttling();
         }
 

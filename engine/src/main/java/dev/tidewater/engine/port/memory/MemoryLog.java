@@ -226,8 +226,8 @@ public class MemoryLog implements Log {
     @Override
     public void allowZstd() {}
 
-@Override
-public Optional<String> throttling() {
+    @Override
+    public Optional<String> throttling() {
         return Optional.empty();
     }
 

@@ -120,7 +120,8 @@ final class PageEditor {
             }
             if (!found || !overwrite(page, name, writes.value(next))) {
                 // A rewrite copies what one search from the page's start has passed.
-                boolean foundAfresh = next == first ? found : reader.reset(page.cells).seek(name);
+                boolean foundAfresh =
+                        next == first ? found : reader.reset(page.cells).seek(name);
                 return rewrite(key, page, writes, next, end, foundAfresh);
             }
         }

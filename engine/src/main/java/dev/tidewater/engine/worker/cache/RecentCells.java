@@ -109,7 +109,9 @@ class RecentCells extends SortedPages {
         if (newerPage == null && olderPage == null) {
             return touchRecent(depth);
         }
-        return touch(valuePage, valuePlace, depth) + touch(newerPage, newerPlace, depth) + touch(olderPage, olderPlace, depth);
+        return touch(valuePage, valuePlace, depth)
+                + touch(newerPage, newerPlace, depth)
+                + touch(olderPage, olderPlace, depth);
     }
 
     private static int touch(@Nullable CachedPage page, int place, Depth depth) {

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.cache;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -87,7 +87,8 @@ class RangeCacheTest {
         assertThat(page.cells).isSameAs(cells);
 
         call(0, state -> putAll(state.state(MAP), "ten", "eleven", "won"));
-        List<String> values = call(0, state -> Stream.of(2L, 1L, 0L).map(state.state(MAP)::get).toList());
+        List<String> values = call(
+                0, state -> Stream.of(2L, 1L, 0L).map(state.state(MAP)::get).toList());
         assertThat(values).containsExactly("won", "eleven", "ten");
     }
 

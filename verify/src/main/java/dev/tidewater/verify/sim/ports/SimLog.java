@@ -112,8 +112,8 @@ public final class SimLog implements Log {
     @Override
     public void allowZstd() {}
 
-@Override
-public Optional<String> throttling() {
+    @Override
+    public Optional<String> throttling() {
         return pace.throttling();
     }
 
