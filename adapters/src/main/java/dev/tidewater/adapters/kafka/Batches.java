@@ -8,7 +8,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -36,7 +35,8 @@ final class Batches {
     /** A batch whose header is yet to be written. */
     private record Body(ByteBuffer batch, CompressionType compression) {
         static Body copyOf(ByteBuffer scratch, CompressionType compression) {
-            return new Body(ByteBuffer.wrap(Arrays.copyOf(scratch.array(), scratch.limit())), compression);
+            return new Body(
+                    ByteBuffer.allocate(scratch.remaining()).put(scratch).flip(), compression);
         }
     }
 
