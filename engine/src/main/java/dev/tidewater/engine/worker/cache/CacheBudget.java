@@ -33,10 +33,17 @@ public final class CacheBudget {
     final PageEditor editor = new PageEditor();
     final PageExport export = new PageExport();
 
+    /** For {@link BulkLoads}, whose pages lie beside the cache. The last load to start may go beyond it. */
+    final long maxBulkBytes;
+
+    long bulkRoomBytes;
+
     public CacheBudget(long budgetBytes) {
         this.budgetBytes = budgetBytes;
         this.runAhead = new RunAheadBudget(Math.min(budgetBytes / 2, MAX_RUN_AHEAD_BYTES));
         this.parkedCopies = new ParkedCopies(budgetBytes / 4);
+        this.maxBulkBytes = Math.min(budgetBytes / 4, 2 * MAX_RUN_AHEAD_BYTES);
+        this.bulkRoomBytes = maxBulkBytes;
     }
 
     public ParkedCopies parkedCopies() {

@@ -16,6 +16,9 @@ public final class CachedKey extends SortedPages {
 
     private boolean retained;
 
+    /** Only while it is retained. */
+    BulkLoads.@Nullable OfKey bulk;
+
     /** The commit in which the two positions below are valid. They let a hot key overwrite its own records. */
     private long markedIn;
 
@@ -72,6 +75,15 @@ public final class CachedKey extends SortedPages {
     /** While calls wait to run on this key, the object must stay in its cache even if all its pages go. */
     public void setRetained(boolean isRetained) {
         retained = isRetained;
+        if (!isRetained) {
+            dropBulk();
+        }
+    }
+
+    void dropBulk() {
+        if (bulk != null) {
+            bulk.drop();
+        }
     }
 
     boolean isUnused() {

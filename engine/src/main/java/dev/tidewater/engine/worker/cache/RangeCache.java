@@ -32,6 +32,7 @@ public final class RangeCache {
     private final PageSource source;
     private final KeyTable table = new KeyTable();
     private final ReadAhead readAhead = new ReadAhead();
+    private final BulkLoads bulkLoads;
 
     /** By hash, the keys with writes that may no longer be in memory. A false positive costs only speed. */
     private final BitSet evictedWrites = new BitSet();
@@ -57,6 +58,7 @@ public final class RangeCache {
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
         this.source = source;
+        this.bulkLoads = new BulkLoads(memory);
         memory.register(this);
     }
 
@@ -104,6 +106,16 @@ public final class RangeCache {
         if (isNew) {
             start(key, load, readAhead.extend(key.hash, query));
         }
+    }
+
+    /**
+     * Loads all of the map in which a retained key has just missed again, if that is likely to pay. Nothing waits for it.
+     *
+     * @param calls how many of the key's calls are pending
+     * @return whether it has begun a load
+     */
+    public boolean loadInBulk(CachedKey key, PageQuery missed, int calls) {
+        return bulkLoads.start(this, key, missed, calls);
     }
 
     /**
@@ -176,6 +188,22 @@ public final class RangeCache {
     /** Whether the cache, or a load that has just ended, can answer the start of a query. */
     public boolean knows(CachedKey key, LoadedPages loaded, PageQuery query) {
         return loaded.answering(key, query) != null;
+    }
+
+    /** What is left of a forward query after the pages that the cache has at its start, unless those are all that it wants. */
+    public Optional<PageQuery> restOf(CachedKey key, PageQuery query) {
+        byte[] from = query.from();
+        int bytes = 0;
+        while (!query.backward() && bytes < query.wantedBytes() && CellNames.compare(from, query.until()) < 0) {
+            CachedPage page = key.covering(from);
+            if (page == null) {
+                return Optional.of(
+                        new PageQuery(key.key, from, query.until(), query.wantedBytes() - bytes, query.aheadBytes()));
+            }
+            bytes += page.cells.length;
+            from = page.until;
+        }
+        return Optional.empty();
     }
 
     /**
@@ -360,6 +388,7 @@ public final class RangeCache {
         if (page.writtenIn == 0) {
             return true;
         }
+        key.dropBulk();
         // Set even if the page must stay for now. Later loads then go to our own runs, and do not hold it back in turn.
         evictedWrites.set(key.hash % EVICTED_WRITE_BITS);
         return key.loads == null || page.writtenIn <= key.loads.getFirst().holdsThrough;

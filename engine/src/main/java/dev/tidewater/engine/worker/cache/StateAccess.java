@@ -205,6 +205,9 @@ public final class StateAccess implements KeyState {
         CachedPage cached = key.covering(name);
         // An earlier load says nothing of a value, which may have been held then and have been encoded since.
         CachedPage page = cached != null || !inMap ? cached : loaded.covering(name);
+        if (page == null && inMap && key.bulk != null) {
+            page = key.bulk.pageForCell(name);
+        }
         while (page == null) {
             page = load(name, CellNames.after(name), 1, inMap);
         }
@@ -281,6 +284,9 @@ public final class StateAccess implements KeyState {
 
     CachedPage pageAt(byte[] name, byte[] until, int wantedBytes) {
         CachedPage page = find(name);
+        if (page == null && key.bulk != null) {
+            page = key.bulk.pageForScan(new PageQuery(key.key, name, until, wantedBytes));
+        }
         while (page == null) {
             page = load(name, until, grown(wantedBytes), true);
         }
@@ -291,6 +297,9 @@ public final class StateAccess implements KeyState {
     CachedPage pageBefore(byte[] from, byte[] until, int wantedBytes) {
         PageQuery query = new PageQuery(key.key, from, until, grown(wantedBytes), 0, true);
         CachedPage page = loaded.answering(key, query);
+        if (page == null && key.bulk != null) {
+            page = key.bulk.pageForScan(query);
+        }
         while (page == null) {
             loaded = misses.await(query);
             page = loaded.answering(key, query);

@@ -96,6 +96,17 @@ public final class WriteSet {
         unencoded = null;
     }
 
+    /** Becomes a copy of another. */
+    public void setTo(WriteSet other) {
+        clear();
+        names.addAll(other.names);
+        values.addAll(other.values);
+        other.deletedRanges().forEach(deleted -> deletions.add(deleted.from(), deleted.until(), 0));
+        unencoded = other.unencoded;
+        bytes = other.bytes;
+        version++;
+    }
+
     /** Deletes all the cells between two names, which must not include a whole state. */
     public void deleteRange(byte[] from, byte[] until) {
         forget(from, until);

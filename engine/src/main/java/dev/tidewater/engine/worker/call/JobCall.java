@@ -105,6 +105,7 @@ public final class JobCall<K, V> implements Context {
 
     private LoadedPages loaded = LoadedPages.NONE;
     private boolean pinning;
+    private @Nullable WriteSet earlierWrites;
     private int partition;
     private UndeclaredStates.@Nullable OfRange undeclared;
 
@@ -253,6 +254,11 @@ public final class JobCall<K, V> implements Context {
         access.peek(onlyPeeks);
     }
 
+    /** Has its next attempts begin with these writes made, which then count as their own. */
+    public void runOver(@Nullable WriteSet writes) {
+        earlierWrites = writes;
+    }
+
     /** About how much memory it takes while it waits or is done. */
     public long heldBytes() {
         long read = isParked() ? access.bytesRead() + loaded.bytes() : 0;
@@ -276,6 +282,7 @@ public final class JobCall<K, V> implements Context {
         abandon();
         pins.release();
         pinning = false;
+        earlierWrites = null;
         access.clear();
         joinCall.clear();
         emissions.clear();
@@ -457,6 +464,9 @@ public final class JobCall<K, V> implements Context {
 
     private void begin(CachedKey ofKey) {
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
+        if (earlierWrites != null) {
+            access.writes().setTo(earlierWrites);
+        }
         timers.begin(watermark, leastNowMillis);
         emissions.clear();
         replies.rewind();

@@ -99,13 +99,15 @@ public final class MigrationSource {
             Consumer<PackedKey> then) {
         PageQuery query = touch.query();
         CachedKey key = cache.key(query.key());
+        // A scan that stopped at the first gap in this cache would cost the asker another round trip.
+        Optional<PageQuery> rest = loaded == LoadedPages.NONE ? cache.restOf(key, query) : Optional.empty();
         if (!hasRoom.getAsBoolean()) {
             then.accept(PackedKey.of(query.key(), List.of()));
-        } else if (cache.knows(key, loaded, query)) {
+        } else if (rest.isEmpty() && cache.knows(key, loaded, query)) {
             int extraBytes = touch.first() ? WORKING_SET_BYTES_PER_KEY : 0;
             then.accept(PackedKey.of(query.key(), cache.answer(key, loaded, query, extraBytes)));
         } else {
-            cache.load(key, query, false, pages -> answer(cache, touch, pages, hasRoom, then));
+            cache.load(key, rest.orElse(query), false, pages -> answer(cache, touch, pages, hasRoom, then));
         }
     }
 

@@ -1,9 +1,11 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,10 +15,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Pulls the pages that events are waiting for from the old owner. The misses of one turn of the loop go together. */
+/** Pulls the pages that events are waiting for from the old owner. Misses that come close together share a message. */
 final class OnDemandFetcher {
-    private static final int MOST_QUERIES = 128;
+    private static final int MOST_QUERIES = 256;
     private static final int MOST_WANTED_BYTES = 8 << 20;
+
+    /** A message costs both ends as much as dozens of queries do. A miss after a quiet time still goes at once. */
+    private static final long NANOS_BETWEEN_MESSAGES = 2_000_000;
 
     private record Want(Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {}
 
@@ -29,10 +34,15 @@ final class OnDemandFetcher {
     private final PreviousOwners sources;
     private final Map<Source, Batch> gathering = new LinkedHashMap<>();
     private final Set<Batch> inFlight = new LinkedHashSet<>();
+    private long nextSendNanos;
+
+    /** A scan may want very much, and find a single cell. This is how much the larger answers have lately had. */
+    private int largeAnswerBytes = MOST_WANTED_BYTES / MOST_QUERIES;
 
     OnDemandFetcher(TermContext facilities, PreviousOwners sources) {
         this.facilities = facilities;
         this.sources = sources;
+        this.nextSendNanos = facilities.ports().loop().nanos();
     }
 
     void fetch(Source source, Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {
@@ -41,10 +51,13 @@ final class OnDemandFetcher {
         if (batch == null) {
             batch = new Batch();
             gathering.put(source, batch);
-            facilities.ports().loop().schedule(0, () -> send(source));
+            Loop loop = facilities.ports().loop();
+            loop.schedule(Math.max(0, nextSendNanos - loop.nanos()), () -> send(source));
         }
         batch.wants.add(new Want(touch, then, orElse));
-        batch.wantedBytes += Math.max(touch.query().wantedBytes(), touch.query().aheadBytes());
+        batch.wantedBytes += Math.min(
+                largeAnswerBytes,
+                Math.max(touch.query().wantedBytes(), touch.query().aheadBytes()));
         if (batch.wants.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
             send(source);
         }
@@ -66,13 +79,17 @@ final class OnDemandFetcher {
         Request.Fetch request = new Request.Fetch(
                 source.epoch(), wants.stream().map(Want::touch).toList());
         inFlight.add(batch);
+        nextSendNanos = facilities.ports().loop().nanos() + NANOS_BETWEEN_MESSAGES;
         sources.askUrgently(source, request, Response.Pages.class, answer -> {
             if (!inFlight.remove(batch)) {
                 return;
             }
             if (answer.isPresent() && answer.get().packedKeys().size() == wants.size()) {
                 for (int i = 0; i < wants.size(); i++) {
-                    List<Page> pages = answer.get().packedKeys().get(i).unpack();
+                    PackedKey packed = answer.get().packedKeys().get(i);
+                    largeAnswerBytes =
+                            Math.max(largeAnswerBytes - largeAnswerBytes / MOST_QUERIES, packed.pages().length);
+                    List<Page> pages = packed.unpack();
                     if (pages.isEmpty()) {
                         // The answer was full.
                         wants.get(i).orElse().run();

@@ -10,6 +10,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.worker.cache.ParkedCopies;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.ServiceRequests;
@@ -39,6 +40,7 @@ final class CallRunner {
     private final UndeclaredStates.OfRange undeclared;
     private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
+    private final Predicate<PendingCall> followsOnlyEvents;
     private final Consumer<PendingCall> onWoken;
     private long requestCount;
 
@@ -51,6 +53,7 @@ final class CallRunner {
             UndeclaredStates.OfRange undeclared,
             Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
+            Predicate<PendingCall> followsOnlyEvents,
             Consumer<PendingCall> onWoken) {
         this.workshop = workshop;
         this.stages = workshop.stages();
@@ -63,6 +66,7 @@ final class CallRunner {
         this.undeclared = undeclared;
         this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
+        this.followsOnlyEvents = followsOnlyEvents;
         this.onWoken = onWoken;
     }
 
@@ -72,11 +76,23 @@ final class CallRunner {
             witness.saw(CoverageMark.STALE_CALL_DISCARDED);
             reset(pending);
         }
+        if (pending.rehearses && pending.earlier == null) {
+            // The call before it was skipped, and so the writes that it was run over will never be made.
+            reset(pending);
+        }
         if (pending.phase == Phase.WAITING || pending.phase == Phase.DONE) {
             return;
         }
         boolean isNext = isNextOfItsKey.test(pending);
-        pending.peeks = !isNext && (pending.phase == Phase.IDLE || pending.peeks);
+        WriteSet earlierWrites = null;
+        if (pending.peeks || pending.call == null || !pending.call.isParked()) {
+            if (pending.peeks) {
+                reset(pending);
+            }
+            earlierWrites = isNext || !followsOnlyEvents.test(pending) ? null : Rehearsal.writesBefore(pending);
+            pending.peeks = !isNext && earlierWrites == null && (pending.phase == Phase.IDLE || pending.rehearses);
+            pending.rehearses = earlierWrites != null;
+        }
         if (pending.peeks && pending.attempts > 0) {
             // It has loaded what it could, and the state is not yet what it will be in its turn.
             reset(pending);
@@ -85,6 +101,9 @@ final class CallRunner {
         JobCall<?, ?> call = pending.call == null ? stages.borrow(partition, undeclared) : pending.call;
         pending.call = call;
         call.peek(pending.peeks);
+        if (!call.isParked()) {
+            call.runOver(earlierWrites);
+        }
         if (pending.peeks) {
             workshop.running().markAhead();
         }
@@ -150,6 +169,7 @@ final class CallRunner {
             abandon(pending, pending.call);
         }
         pending.phase = Phase.IDLE;
+        pending.rehearses = false;
         pending.hasAsked = false;
         pending.wasPaused = false;
         pending.predatesBlock = false;
@@ -180,9 +200,19 @@ final class CallRunner {
             case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
                 pending.hasEnded = true;
                 call.dropReplies();
+                if (pending.rehearses) {
+                    endRehearsal(pending, call);
+                }
             }
         }
         charge(pending, call);
+    }
+
+    private void endRehearsal(PendingCall pending, JobCall<?, ?> call) {
+        witness.saw(CoverageMark.CALL_REHEARSED);
+        Rehearsal.onEnded(pending);
+        call.writes().clear();
+        reset(pending);
     }
 
     private void load(PendingCall pending, JobCall<?, ?> call, PageQuery query) {
@@ -207,6 +237,13 @@ final class CallRunner {
                 wake(pending, call);
             }
         });
+        if (!pending.peeks) {
+            pending.key.missedCalls += pending.hasMissed ? 0 : 1;
+            pending.hasMissed = true;
+            if (pending.key.missedCalls > 1 && cache.loadInBulk(pending.key.cached, query, pending.key.calls)) {
+                witness.saw(CoverageMark.MAP_LOADED_IN_BULK);
+            }
+        }
     }
 
     private void ask(PendingCall pending, JobCall<?, ?> call, Outcome.Asks asks) {

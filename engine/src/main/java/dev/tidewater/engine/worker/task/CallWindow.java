@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * is taken if no other call of its key has retired since it began. If one has, it is <em>stale</em>, and is run again.
  *
  * <p>A request to a service cannot be taken back, and the job's code may never end on state that it would not see in its turn. So a call
- * that can still become stale gets neither. It only <em>peeks</em>: it is run up to its first read, to load that page.
+ * that can still become stale makes no request, and is shown state only in a {@link Rehearsal}. Until that is possible it only
+ * <em>peeks</em>: it is run up to its first read, to load that page.
  */
 final class CallWindow {
     private static final int MAX_PENDING_TIMERS = 512;
@@ -91,6 +92,7 @@ final class CallWindow {
                 undeclared,
                 pending -> pending == head,
                 this::isNextOfItsKey,
+                calls::followsOnlyEvents,
                 this::onWoken);
         this.spare = workshop.stages().borrow(partition, undeclared);
     }
@@ -302,6 +304,10 @@ final class CallWindow {
             return true;
         }
         advance(pending, false);
+        if (pending.hasEnded && pending.key.misses && pending.later != null && !pending.later.hasEnded) {
+            // Not behind the events that have yet to start, since a key's misses follow one another.
+            woken.addFirst(pending.later);
+        }
         return true;
     }
 

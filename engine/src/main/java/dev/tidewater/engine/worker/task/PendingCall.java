@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * IDLE    → WAITING, DONE   it is started
  * WAITING → WOKEN           its page or its reply has come
  * WOKEN   → WAITING, DONE   it goes on
- * any     → IDLE            it has become stale, or wants state or a service before it is sure to be right
+ * any     → IDLE            it has become stale, has ended a rehearsal, or wants state or a service before it is sure to be right
  * any     → RETIRED         its turn has ended, or it is discarded
  * </pre>
  */
@@ -75,9 +75,20 @@ final class PendingCall {
         /** Whether one of its calls has missed, so that later ones are worth running just to load what they read. */
         boolean misses;
 
+        /** How many of its calls have missed, other than in a peek. */
+        int missedCalls;
+
+        @Nullable
+        Rehearsal rehearsal;
+
         Key(CachedKey cached, RunAheadBudget.Share share) {
             this.cached = cached;
             this.share = share;
+        }
+
+        void setRehearsal(@Nullable Rehearsal next) {
+            share.add(0, (next == null ? 0 : next.bytes()) - (rehearsal == null ? 0 : rehearsal.bytes()));
+            rehearsal = next;
         }
     }
 
@@ -107,6 +118,18 @@ final class PendingCall {
 
     /** Whether it has yet to be next of its key, so that this attempt is shown no state. */
     boolean peeks;
+
+    /** Whether this attempt is a {@link Rehearsal}, whose outcome must not be taken. */
+    boolean rehearses;
+
+    boolean hasMissed;
+
+    /** Its neighbours among the pending events of its key. */
+    @Nullable
+    PendingCall earlier;
+
+    @Nullable
+    PendingCall later;
 
     /** Whether it has run to its end, so that its pages are loaded. */
     boolean hasEnded;

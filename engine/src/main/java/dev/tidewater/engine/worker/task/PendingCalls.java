@@ -142,6 +142,10 @@ final class PendingCalls {
         PendingCall pending = add(key, event, watermark, eventShare);
         lastEventOffset = event.offset();
         events.add(pending);
+        pending.earlier = pending.key.events.peekLast();
+        if (pending.earlier != null) {
+            pending.earlier.later = pending;
+        }
         pending.key.events.add(pending);
         return pending;
     }
@@ -165,6 +169,9 @@ final class PendingCalls {
             case OfEvent _ -> {
                 events.removeFirst();
                 pending.key.events.removeFirst();
+                if (pending.later != null) {
+                    pending.later.earlier = null;
+                }
             }
             case OfTimer timer -> {
                 byTimer.remove(timer.timer());
@@ -178,6 +185,7 @@ final class PendingCalls {
             }
             recordKeyOf(pending.work).ifPresent(recordKeys::remove);
             pending.key.cached.setRetained(false);
+            pending.key.setRehearsal(null);
         }
     }
 
@@ -196,11 +204,16 @@ final class PendingCalls {
     boolean isNextOfItsKey(PendingCall pending) {
         CachedKey key = pending.key.cached;
         return switch (pending.work) {
-            case OfEvent event ->
-                pending.key.events.getFirst() == pending
-                        && (timers == null || !timers.mayHaveDue(key, pending.watermark.atMost(), event.nowMillis()));
+            case OfEvent _ -> pending.earlier == null && followsOnlyEvents(pending);
             case OfTimer timer -> Objects.requireNonNull(timers).isNextOf(key, timer.timer(), watermark());
         };
+    }
+
+    /** Whether it is an event before which none of the timers that its key has now can fire. */
+    boolean followsOnlyEvents(PendingCall pending) {
+        return pending.work instanceof OfEvent event
+                && (timers == null
+                        || !timers.mayHaveDue(pending.key.cached, pending.watermark.atMost(), event.nowMillis()));
     }
 
     static boolean isInProcessingTime(KeyedTimer timer) {

@@ -1,0 +1,151 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.PageQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a whole map in one load, for a key that keeps missing in it and has many calls waiting.
+ *
+ * <p>The pages stay beside the cache, and only until those calls have retired. Most of them are read once or never, so they would only
+ * push out what is in use. A range whose bulk loads save few misses, because its maps are too large, soon makes hardly any.
+ */
+final class BulkLoads {
+    /** What one miss costs, in the bytes that could be read and sent with the same work. */
+    private static final int BYTES_PER_MISS = 8 << 10;
+
+    /** A call often reads at more than one place. */
+    private static final int BYTES_PER_CALL = 2 * BYTES_PER_MISS;
+
+    private static final int MIN_CALLS = 5;
+    private static final int MAX_LOAD_BYTES = 1 << 20;
+    private static final int MAX_CREDIT_BYTES = 16 << 20;
+
+    /** Lets a range that has given up try again now and then. */
+    private static final int CREDIT_PER_REFUSAL = BYTES_PER_MISS / 16;
+
+    private final CacheBudget memory;
+
+    /** What its bulk loads have lately saved, less what they have cost. */
+    private long creditBytes = MAX_CREDIT_BYTES;
+
+    BulkLoads(CacheBudget memory) {
+        this.memory = memory;
+    }
+
+    /** See {@link RangeCache#loadInBulk}. */
+    boolean start(RangeCache cache, CachedKey key, PageQuery missed, int calls) {
+        boolean isOfValue = missed.aheadBytes() == 0 && !missed.backward();
+        if (calls < MIN_CALLS || isOfValue || (key.bulk != null && key.bulk.isLoading)) {
+            return false;
+        }
+        if (creditBytes <= 0) {
+            creditBytes += CREDIT_PER_REFUSAL;
+            return false;
+        }
+        PageQuery query = firstGap(key, missed.from(), Math.min(calls * BYTES_PER_CALL, MAX_LOAD_BYTES));
+        if (query == null) {
+            return false;
+        }
+        OfKey pages = key.bulk == null ? new OfKey(key) : key.bulk;
+        key.bulk = pages;
+        pages.isLoading = true;
+        memory.bulkRoomBytes -= query.wantedBytes();
+        cache.load(key, query, false, loaded -> {
+            memory.bulkRoomBytes += query.wantedBytes();
+            pages.add(loaded);
+        });
+        return true;
+    }
+
+    /** Asks for what memory lacks of a map's first so many bytes. */
+    private @Nullable PageQuery firstGap(CachedKey key, byte[] name, int bytes) {
+        byte[] until = CellNames.endOfState(name);
+        // The state's very first name is that of a value, which its key may hold in a newer form than any page.
+        byte[] from = CellNames.after(Arrays.copyOf(name, until.length));
+        long left = bytes;
+        while (left > 0 && memory.bulkRoomBytes > 0 && CellNames.compare(from, until) < 0) {
+            CachedPage cached = key.covering(from);
+            CachedPage page = cached != null || key.bulk == null ? cached : key.bulk.covering(from);
+            if (page == null) {
+                return new PageQuery(key.key, from, until, (int) Math.min(left, memory.maxBulkBytes));
+            }
+            left -= page.footprint();
+            from = page.until;
+        }
+        return null;
+    }
+
+    /**
+     * One key's pages. They are right for every name that the cache lacks, since a write always leaves a page there. So they must be
+     * dropped before a written page is evicted.
+     */
+    final class OfKey {
+        private final CachedKey key;
+        private final List<LoadedPages> loads = new ArrayList<>(1);
+        private @Nullable CachedPage lastRead;
+        private long bytes;
+        private boolean isLoading;
+
+        private OfKey(CachedKey key) {
+            this.key = key;
+        }
+
+        /** A page to look up one name in, which the cache must lack. Its other cells may be out of date. */
+        @Nullable
+        CachedPage pageForCell(byte[] name) {
+            return count(covering(name));
+        }
+
+        /** A page to scan, for a query that the cache cannot answer. */
+        @Nullable
+        CachedPage pageForScan(PageQuery query) {
+            for (LoadedPages load : loads) {
+                CachedPage page = count(load.answering(key, query));
+                if (page != null) {
+                    List<CachedPage> gaps = new ArrayList<>(2);
+                    memory.editor.fillGaps(key, page.toPage(), false, gaps);
+                    return new LoadedPages(gaps).answering(key, query);
+                }
+            }
+            return null;
+        }
+
+        void drop() {
+            memory.bulkRoomBytes += bytes;
+            key.bulk = null;
+        }
+
+        private void add(LoadedPages loaded) {
+            long loadedBytes = loaded.bytes();
+            isLoading = false;
+            creditBytes -= loadedBytes;
+            if (key.bulk == this) {
+                loads.add(loaded);
+                bytes += loadedBytes;
+                memory.bulkRoomBytes -= loadedBytes;
+            }
+        }
+
+        private @Nullable CachedPage covering(byte[] name) {
+            for (LoadedPages load : loads) {
+                CachedPage page = load.covering(name);
+                if (page != null) {
+                    return page;
+                }
+            }
+            return null;
+        }
+
+        private @Nullable CachedPage count(@Nullable CachedPage page) {
+            if (page != null && page != lastRead) {
+                lastRead = page;
+                creditBytes = Math.min(creditBytes + BYTES_PER_MISS, MAX_CREDIT_BYTES);
+            }
+            return page;
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Keys send many events at once, each for another cold page, to a range that has not landed. */
+class BurstsTest extends StagedMaps {
+    private static final int BURST = 30;
+
+    BurstsTest() {
+        super(Sizes.transferring(100_000));
+    }
+
+    @Test
+    void theBurstsOfManyKeysTakeAFewRoundTripsInAll() {
+        startWithColdMaps(60, 3_000);
+        moveToAnotherWorker();
+
+        sendBursts(60, 3_000);
+
+        assertThat(millisUntilAnswered()).isLessThan(15 * ROUND_TRIP_MILLIS);
+        assertThat(pageSenders).hasSizeBetween(1, 30);
+    }
+
+    @Test
+    void keysWhoseMapsAreTooLargeToBringWaitSideBySide() {
+        startWithColdMaps(10, 100_000);
+        moveToAnotherWorker();
+
+        sendBursts(10, 100_000);
+
+        assertThat(millisUntilAnswered()).isLessThan(2 * BURST * ROUND_TRIP_MILLIS);
+        assertThat(pageSenders).isNotEmpty();
+    }
+
+    @Test
+    void aBacklogOfEventsThatReadAtOnePlaceBringsNoWholeMap() {
+        startWithColdMaps(60, 3_000);
+        moveToAnotherWorker();
+
+        for (int event = 0; event < BURST * 60; event++) {
+            send(event % 60, 1_000, 1);
+        }
+        millisUntilAnswered();
+
+        assertThat(pageBytes).isBetween(1L, 60 * 2_000L);
+    }
+
+    @Test
+    void aScanOfPagesThatCameInBulkSeesTheWritesMadeSince() {
+        startWithColdMaps(1, 3_000);
+
+        for (int event = 0; event < BURST; event++) {
+            send(0, event % 5 * 500 + 101, 1);
+        }
+
+        assertThat(millisUntilAnswered()).isPositive();
+    }
+
+    private void sendBursts(int keys, int entries) {
+        for (int key = 0; key < keys; key++) {
+            for (long event = 0; event < BURST; event++) {
+                send(key, event * 7 % BURST * (entries / BURST) + event, 1);
+            }
+        }
+    }
+}
