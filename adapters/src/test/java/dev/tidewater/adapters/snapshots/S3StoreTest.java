@@ -1,5 +1,10 @@
 package dev.tidewater.adapters.snapshots;
 
+import java.util.UUID;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.savepoint.SstSorter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -88,6 +93,23 @@ class S3StoreTest extends OpenStoreContract {
 
             reader.deleteAll(reader.list("run-"));
             assertThat(writer.list("run-")).isEmpty();
+        }
+    }
+
+    @Test
+    void theSlicesOfAnImportedPartitionGoToTheEndpointsInTurn() throws Exception {
+        CellWriter cell = new CellWriter();
+        cell.add(CellNames.startOf("a"), 2, new byte[1], 0, 1);
+        try (S3Server second = new S3Server(directory.resolve("second"));
+                OpenStore both = Stores.open(location() + "," + second.url());
+                SstSorter sorter = new SstSorter(disk, both, 4096, 1 << 20, () -> "run-" + UUID.randomUUID())) {
+            for (int partition = 0; partition < 4; partition++) {
+                for (int key = 0; key < 200; key++) {
+                    sorter.add(partition, ColumnFamily.VALUES, new byte[] {(byte) key}, cell.array(), 0, cell.size());
+                }
+                assertThat(sorter.upload(partition, 1)).hasSize(8);
+                assertThat(store.list("run-")).hasSize(4 * (partition + 1));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.bench.engine;
 
+import java.util.ArrayList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -21,10 +22,21 @@ public record JobChoice(
     public record Import(String generator, List<String> arguments) {}
 
     /** The options that say where its code is. */
-    List<String> code() {
+    private List<String> code() {
         return jars.isEmpty()
                 ? List.of("--job=" + name)
                 : jars.stream().map(jar -> "--jar=" + jar).toList();
+    }
+
+    /** For {@code savepoint import}; none if there is no history to import. */
+    public List<String> importOptions() {
+        List<String> options = new ArrayList<>();
+        history.ifPresent(imported -> {
+            options.addAll(code());
+            options.addAll(List.of("--generator=" + imported.generator(), "--start=earliest"));
+            imported.arguments().forEach(argument -> options.add("--arg=" + argument));
+        });
+        return options;
     }
 
     /** For {@code up}, a controller or a worker. */

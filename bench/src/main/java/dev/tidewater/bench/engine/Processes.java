@@ -1,5 +1,6 @@
 package dev.tidewater.bench.engine;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -11,9 +12,14 @@ public final class Processes {
 
     /** Runs a command to its end. If it fails, its last line is the error. */
     public static String run(List<String> command) throws InterruptedException {
+        return run(command, Map.of());
+    }
+
+    static String run(List<String> command, Map<String, String> environment) throws InterruptedException {
         try {
-            Process process =
-                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+            builder.environment().putAll(environment);
+            Process process = builder.start();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
             if (process.waitFor() != 0) {
                 String lastLine = output.substring(output.lastIndexOf('\n') + 1);

@@ -102,7 +102,7 @@ final class Tidewater implements Engine {
     @Override
     public void provideWorkers(int workers) throws InterruptedException {
         if (spec.url().isEmpty()) {
-            Processes.run(
+            run(
                     command("up", "--workers=" + wantedWorkers, "--spares=" + Math.max(0, workers - wantedWorkers)));
         }
         Awaiting.status(
@@ -243,7 +243,7 @@ final class Tidewater implements Engine {
             child.onExit().join();
         }
         if (Files.exists(clusterFile())) {
-            Processes.run(command("down"));
+            run(command("down"));
         }
     }
 
@@ -268,7 +268,7 @@ final class Tidewater implements Engine {
         up.add("--unflushed");
         spec.bootstrap().ifPresent(bootstrap -> up.addAll(List.of("--bootstrap=" + bootstrap, "--create-input")));
         if (spec.job().history().isPresent()) {
-            up.addAll(importHistory(spec.job().history().get()));
+            up.addAll(importHistory());
         } else {
             spec.store().ifPresent(store -> up.add("--store=" + store));
         }
@@ -276,27 +276,25 @@ final class Tidewater implements Engine {
         spec.settings().forEach(setting -> up.add("--set=" + setting));
         spec.workerJvmOptions().forEach(option -> up.add("--worker-jvm-option=" + option));
         if (spec.secure()) {
-            Processes.run(List.of(spec.launcher().toString(), "certs", secrets().toString()));
+            run(List.of(spec.launcher().toString(), "certs", secrets().toString()));
             up.add("--secrets=" + secrets());
         }
-        Processes.run(up);
-        String json = Processes.run(command("status", "--json"));
+        run(up);
+        String json = run(command("status", "--json"));
         return URI.create(TidewaterApi.JSON.readValue(json, Status.class).http());
     }
 
     /** Returns the options that start a job from it. */
-    private List<String> importHistory(JobChoice.Import history) throws IOException, InterruptedException {
+    private List<String> importHistory() throws IOException, InterruptedException {
         String store = "--store="
                 + spec.store().orElse(spec.directory().resolve("store").toString());
         List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store));
-        command.addAll(spec.job().code());
-        command.addAll(List.of("--generator=" + history.generator(), "--start=earliest"));
+        command.addAll(spec.job().importOptions());
         command.add("--partitions=" + spec.partitions());
         command.add("--scratch=" + Files.createDirectories(spec.directory()));
         String id = "history-" + UUID.randomUUID();
         command.add("--id=" + id);
-        history.arguments().forEach(argument -> command.add("--arg=" + argument));
-        Processes.run(command);
+        run(command);
         return List.of(store, "--from-savepoint=" + id, "--skip-savepoint-check");
     }
 
@@ -328,6 +326,10 @@ final class Tidewater implements Engine {
         }
         totals.put(Progress.REJOINS, (long) countersByTerm.size() - ids.size());
         return totals;
+    }
+
+    private String run(List<String> command) throws InterruptedException {
+        return Processes.run(command, spec.environment());
     }
 
     private List<String> command(String... words) {

@@ -27,7 +27,6 @@ final class SlowNetwork implements InvocationHandler {
         if (Proxy.isProxyClass(network.getClass())) {
             return network;
         }
-        System.out.println("The benchmark slows this network: " + handicap);
         return proxy(port, new SlowNetwork(network, handicap));
     }
 
@@ -49,6 +48,7 @@ final class SlowNetwork implements InvocationHandler {
     }
 
     private Wire outgoing(String lane) {
+        System.out.println("The benchmark slows lane " + lane + ": " + handicap);
         long limit = lane.equals("BULK") ? handicap.bulkBytesPerSecond() : 0;
         return Wire.start(lane, handicap.roundTripNanos() / 2, handicap.cpuNanosPerByte(), limit);
     }

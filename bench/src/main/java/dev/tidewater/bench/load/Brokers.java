@@ -1,5 +1,7 @@
 package dev.tidewater.bench.load;
 
+import org.apache.kafka.clients.admin.LogDirDescription;
+import dev.tidewater.bench.engine.BenchException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -99,19 +101,40 @@ final class Brokers {
         Kafka.await(admin.deleteRecords(request).all());
     }
 
-    /** The size of one replica of every partition of every topic, the engine's own included and the relay's left out. */
-    Map<TopicPartition, Long> sizes() throws InterruptedException {
+    /** The brokers' disks, by the broker's id. */
+    record Disks(Map<Integer, Map<String, LogDirDescription>> byBroker) {
+        /** A broker of a large run writes this much in half a minute. */
+        private static final long RESERVE_BYTES = 2_000_000_000;
+
+        /** The size of one replica of every partition of every topic, the engine's own included and the relay's left out. */
+        Map<TopicPartition, Long> sizes() {
+            Map<TopicPartition, Long> sizes = new HashMap<>();
+            byBroker.values().stream()
+                    .flatMap(directories -> directories.values().stream())
+                    .forEach(directory -> directory
+                            .replicaInfos()
+                            .forEach((partition, replica) -> sizes.merge(partition, replica.size(), Math::max)));
+            sizes.keySet().removeIf(partition -> Relay.TOPICS.contains(partition.topic()));
+            return sizes;
+        }
+
+        /** Nothing is trimmed while a job stalls, and a broker whose disk fills up dies. */
+        void requireRoom() {
+            byBroker.forEach((broker, directories) -> directories.forEach((path, directory) -> {
+                long freeBytes = directory.usableBytes().orElse(Long.MAX_VALUE);
+                if (freeBytes < RESERVE_BYTES) {
+                    throw new BenchException("broker " + broker + " has only " + freeBytes / 1_000_000 + " MB free in " + path
+                            + "; use a lower --rate, or more or larger disks");
+                }
+            }));
+        }
+    }
+
+    Disks disks() throws InterruptedException {
         List<Integer> brokers = Kafka.await(admin.describeCluster().nodes()).stream()
                 .map(Node::id)
                 .toList();
-        Map<TopicPartition, Long> sizes = new HashMap<>();
-        Kafka.await(admin.describeLogDirs(brokers).allDescriptions()).values().stream()
-                .flatMap(directories -> directories.values().stream())
-                .forEach(directory -> directory
-                        .replicaInfos()
-                        .forEach((partition, replica) -> sizes.merge(partition, replica.size(), Math::max)));
-        sizes.keySet().removeIf(partition -> Relay.TOPICS.contains(partition.topic()));
-        return sizes;
+        return new Disks(Kafka.await(admin.describeLogDirs(brokers).allDescriptions()));
     }
 
     void close() {

@@ -13,7 +13,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts the bytes that the brokers take in, and deletes records that have served their purpose, to save disk. */
+/** Counts the bytes that the brokers take in, and deletes records that have served their purpose, to save disk. It ends the run if a disk is nearly full all the same. */
 final class Housekeeping {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
     private static final Duration PAUSE = Duration.ofMillis(900);
@@ -63,7 +63,9 @@ final class Housekeeping {
                 brokers.deleteBefore(marks.removeFirst().offsets());
             }
             if (counts) {
-                brokers.sizes().forEach(this::measure);
+                Brokers.Disks disks = brokers.disks();
+disks.requireRoom();
+disks.sizes().forEach(this::measure);
             }
         } catch (KafkaException e) {
             LOG.debug("Housekeeping failed, and will be tried again", e);

@@ -47,6 +47,9 @@ final class Threads {
 
     void requireHealthy() {
         Throwable cause = failure.get();
+        if (cause instanceof BenchException explained) {
+            throw explained;
+        }
         if (cause != null) {
             throw new BenchException("the load generator failed: " + cause, cause);
         }

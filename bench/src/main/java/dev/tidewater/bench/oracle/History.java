@@ -1,5 +1,8 @@
 package dev.tidewater.bench.oracle;
 
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
 /** Every meter's stored load profile: {@code slots} quarter hours from {@code firstSlot}, a function of the seed. */
 public record History(long seed, long firstSlot, int slots) {
     public static final long SLOT_MILLIS = 900_000;
@@ -28,25 +31,31 @@ public record History(long seed, long firstSlot, int slots) {
         return LEAST_WH + (int) ((random * (MOST_WH - LEAST_WH + 1)) >>> 32);
     }
 
-    /** The seal of one slot as the history left it. */
-    long seal(int meter, int index) {
-        return xorOfSeals(meter, index, index + 1);
+    /** The seals of some slots, as the history left them. */
+    long[] seals(int meter, int fromIndex, int untilIndex) {
+        LongStream.Builder seals = LongStream.builder();
+        replay(meter, fromIndex, untilIndex, seals);
+        return seals.build().toArray();
+    }
+
+    long xorOfSeals(int meter, int fromIndex, int untilIndex) {
+        long[] xor = {0};
+        replay(meter, fromIndex, untilIndex, seal -> xor[0] ^= seal);
+        return xor[0];
     }
 
     /** A seal depends on everything before it, so this replays from the start: microseconds, and rarely needed. */
-    long xorOfSeals(int meter, int fromIndex, int untilIndex) {
+    private void replay(int meter, int fromIndex, int untilIndex, LongConsumer seals) {
         long digest = 0;
-        long xor = 0;
         for (int index = 0; index < untilIndex; index++) {
             if (index % DAY_SLOTS == 0) {
                 digest = Mix.mix(digest, startMillis(index));
             }
             digest = Mix.mix(digest, wh(meter, index));
             if (index >= fromIndex) {
-                xor ^= Mix.mix(0, digest);
+                seals.accept(Mix.mix(0, digest));
             }
         }
-        return xor;
     }
 
     private long startMillis(int index) {

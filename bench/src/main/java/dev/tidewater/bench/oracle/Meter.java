@@ -81,6 +81,10 @@ public final class Meter {
     private List<Notice> load(Event.Profile profile, boolean ofHistory) {
         digest = Mix.mix(digest, profile.ts());
         long slot = profile.ts() / SLOT_MILLIS;
+        if (!ofHistory) {
+            // A slot that is too old to keep stays so, and its entry is never counted.
+            slots.open(slot, slot + profile.wh().length);
+        }
         for (int wh : profile.wh()) {
             boolean kept = count(slot, wh);
             if (ofHistory) {

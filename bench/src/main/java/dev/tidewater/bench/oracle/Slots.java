@@ -1,5 +1,6 @@
 package dev.tidewater.bench.oracle;
 
+import java.util.stream.LongStream;
 import java.util.Arrays;
 
 /** One meter's slots: the part of its history that is loaded, and what was written over it. It forgets nothing. */
@@ -45,7 +46,8 @@ final class Slots {
     void add(long slot, long wh, long digest) {
         int entry = find(slot);
         if (entry < 0) {
-            entry = open(slot);
+            open(slot, slot + 1);
+entry = find(slot);
         }
         written[entry + WH] += wh;
         written[entry + SEAL] = Mix.mix(written[entry + SEAL], digest);
@@ -65,16 +67,23 @@ final class Slots {
         return new Notice("bill", event, count, monthWh, seal);
     }
 
-    private int open(long slot) {
+    /** Makes an entry for each of these slots that has none. Many cost little more than one. */
+    void open(long fromSlot, long untilSlot) {
+        long[] missing = LongStream.range(fromSlot, untilSlot).filter(slot -> find(slot) < 0).toArray();
+        int from = Math.clamp(fromSlot - history.firstSlot(), 0, loaded);
+        int until = Math.clamp(untilSlot - history.firstSlot(), 0, loaded);
+        long[] seals = from == until ? NONE : history.seals(meter, from, until);
         int entry = written.length;
-        written = Arrays.copyOf(written, entry + ENTRY);
-        written[entry + SLOT] = slot;
-        if (inHistory(slot)) {
-            written[entry + WH] = history.wh(meter, index(slot));
-            written[entry + SEAL] = history.seal(meter, index(slot));
-            written[entry + HISTORY_SEAL] = written[entry + SEAL];
+        written = Arrays.copyOf(written, entry + missing.length * ENTRY);
+        for (long slot : missing) {
+            written[entry + SLOT] = slot;
+            if (inHistory(slot)) {
+                written[entry + WH] = history.wh(meter, index(slot));
+                written[entry + SEAL] = seals[index(slot) - from];
+                written[entry + HISTORY_SEAL] = written[entry + SEAL];
+            }
+            entry += ENTRY;
         }
-        return entry;
     }
 
     /** A run writes a handful of slots a meter, so a scan beats any map. */

@@ -34,6 +34,7 @@ public final class Commands {
                         new Aged(),
                         new Moves(),
                         new Moves.Small(),
+new Moves.Share(),
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),
@@ -44,6 +45,7 @@ public final class Commands {
                         new Nexmark.Q11(),
                         new LargeKey())
                 .forEach(scenario -> bench.addSubcommand(command(scenario)));
+        bench.addSubcommand(new ServeS3());
         bench.addSubcommand(new Merge());
         bench.addSubcommand(new Compare());
         return group("Benchmarks and the demo.")

@@ -41,6 +41,9 @@ final class Handicaps {
             description = "The most that a worker can send in the background; 0 for no limit.")
     long linkMegabytesPerSecond;
 
+    @Option(names = "--slow-s3", description = "Keep snapshots on a local S3 server that answers in 30 to 80 ms.")
+    boolean slowS3;
+
     List<String> workerJvmOptions(Path clusterDirectory) {
         List<String> options = new ArrayList<>();
         if (pin) {

@@ -235,6 +235,17 @@ class Moves extends Scenario {
         run.awaitNoBacklog();
     }
 
+    @Command(name = "moves-share", description = "The same with 10 GB a worker and 5 → 8 → 5, for separate machines.")
+    static final class Share extends Moves {
+        @Override
+        Map<String, String> defaults() {
+            Map<String, String> defaults = new HashMap<>();
+            defaults.putAll(Map.of("--meters", "1000000", "--import", "true", "--aged-days", "2", "--lanes", "2"));
+            defaults.putAll(Map.of("--warm-up", "90s", "--control", "60s", "--patience", "15m", "--bill", "20000"));
+            return defaults;
+        }
+    }
+
     @Command(name = "moves-small", description = "The same on four cores: one shrink and its control.")
     static final class Small extends Moves {
         @Override

@@ -1,5 +1,7 @@
 package dev.tidewater.bench.scenario;
 
+import java.util.Map;
+import dev.tidewater.bench.handicap.SlowS3;
 import dev.tidewater.bench.check.MeterKeys;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.EngineSpec;
@@ -267,6 +269,7 @@ final class Options {
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
         require(!importHistory || engine.equals("tidewater"), "--import is only for Tidewater");
+        require(!handicaps.slowS3 || (store == null && url == null), "--slow-s3 cannot go with --store or --url");
         require(shard.count() == 1 || url != null, "--shard needs --url");
         require(
                 !secure || (engine.equals("tidewater") && url == null && bootstrap == null),
@@ -282,7 +285,7 @@ final class Options {
         return new LoadSpec(seed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger);
     }
 
-    EngineSpec engineSpec(JobChoice job, Path clusterDirectory) {
+    EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {
         List<String> jvmOptions = new ArrayList<>(handicaps.workerJvmOptions(clusterDirectory));
         jvmOptions.addAll(workerJvmOptions);
         return new EngineSpec(
@@ -291,7 +294,8 @@ final class Options {
                 job,
                 partitions,
                 Optional.ofNullable(bootstrap),
-                Optional.ofNullable(store),
+                s3.map(SlowS3::location).or(() -> Optional.ofNullable(store)),
+s3.isPresent() ? SlowS3.ENVIRONMENT : Map.of(),
                 Optional.ofNullable(url),
                 settings,
                 Optional.ofNullable(workerHeap),

@@ -19,9 +19,6 @@ import picocli.CommandLine.Option;
 
 /** Grows and shrinks a job other than metering, and says how its state compares with the cache. */
 abstract class QueryScenario extends Scenario {
-    @Option(names = "--print-job", description = "Only print the options that the nodes of a job at --url need.")
-    boolean printJob;
-
     private @Nullable QueryLoad load;
 
     abstract Query query(int partitions);
@@ -45,15 +42,6 @@ abstract class QueryScenario extends Scenario {
     Workload connect(Engine engine) throws InterruptedException {
         load = new QueryLoad(job().name(), this::query, engine.bootstrap(), engine.credentials(), options.linger);
         return load;
-    }
-
-    @Override
-    public Integer call() throws InterruptedException {
-        if (printJob) {
-            job().options().forEach(System.out::println);
-            return 0;
-        }
-        return super.call();
     }
 
     @Override

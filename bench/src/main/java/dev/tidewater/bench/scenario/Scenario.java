@@ -1,5 +1,6 @@
 package dev.tidewater.bench.scenario;
 
+import picocli.CommandLine.Option;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.JobChoice;
@@ -24,6 +25,12 @@ abstract class Scenario implements Callable<Integer> {
 
     @Spec
     CommandSpec command;
+
+    @Option(names = "--print-job", description = "Only print the options that the nodes of a job at --url need.")
+    boolean printJob;
+
+    @Option(names = "--print-import", description = "Only print the options that import its history, if it has one.")
+    boolean printImport;
 
     /** Runs once the history is in. */
     abstract void play(Run run) throws InterruptedException;
@@ -83,6 +90,10 @@ abstract class Scenario implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         validate();
+        if (printJob || printImport) {
+            (printJob ? job().options() : job().importOptions()).forEach(System.out::println);
+            return 0;
+        }
         String title = Words.format("%s on %s: %s, seed %d", command.name(), options.engine, sizes(), options.seed);
         Path out = options.out != null
                 ? options.out

@@ -1,5 +1,7 @@
 package dev.tidewater.bench.scenario;
 
+import java.util.Optional;
+import dev.tidewater.bench.handicap.SlowS3;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.EngineProvider;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Site implements AutoCloseable {
     private final Path directory;
     private final Path out;
+    private final Optional<SlowS3> s3;
     private final Engine engine;
     private boolean closed;
     private volatile boolean exiting;
@@ -25,7 +28,8 @@ final class Site implements AutoCloseable {
         EngineProvider provider = EngineProvider.named(options.engine);
         this.out = out;
         this.directory = newDirectory(options.directory);
-        this.engine = provider.create(options.engineSpec(job, directory));
+        this.s3 = options.handicaps.slowS3 ? Optional.of(new SlowS3(directory.resolve("s3"), 0)) : Optional.empty();
+        this.engine = provider.create(options.engineSpec(job, directory, s3));
         Runtime.getRuntime().addShutdownHook(new Thread(this::exit, "clean-up"));
     }
 
@@ -55,6 +59,7 @@ final class Site implements AutoCloseable {
         System.out.println("Cleaning up ...");
         try {
             engine.stop();
+            s3.ifPresent(SlowS3::close);
             saveLogs();
             Processes.deleteTree(directory);
         } catch (IOException | BenchException e) {

@@ -66,6 +66,26 @@ class MeterTest {
         assertThat(derived.usage().spike()).isPositive();
     }
 
+    @Test
+    void aProfileOverADerivedHistoryBehavesLikeOneOverTheSameHistoryStored() {
+        History history = new History(7, 2_000_000 - History.KEPT_SLOTS, History.KEPT_SLOTS);
+        Meter derived = new Meter(history, 42);
+        Meter stored = new Meter(history, 42);
+        for (int day = 0; day < history.days(); day++) {
+            derived.apply(new Event.HistoryDay(day));
+            stored.apply(history.profile(42, day));
+        }
+        Random random = new Random(1);
+        for (int slotsAgo : new int[] {3400, 3350, 1000, 1050, 40, 3300, -500}) {
+            long ts = (2_000_000 - slotsAgo) * History.SLOT_MILLIS;
+            Event profile = new Event.Profile(ts, random.ints(96, 0, 10).toArray());
+            derived.apply(profile);
+            stored.apply(profile);
+            assertThat(derived.apply(new Event.Bill(ts))).isEqualTo(stored.apply(new Event.Bill(ts)));
+            assertThat(derived.usage()).isEqualTo(stored.usage());
+        }
+    }
+
     private static Event event(JsonNode value) {
         long ts = value.get("ts").asLong();
         if (value.has("profile")) {

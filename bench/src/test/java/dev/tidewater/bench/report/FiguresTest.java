@@ -172,6 +172,24 @@ class FiguresTest {
         assertThat(new Figures(ReportFiles.read(files)).lines()).isEqualTo(new Figures(recording(0)).lines());
     }
 
+    @Test
+    void eachRescaleIsSetBesideTheControlOfItsOwnTrafficByMedians() {
+        List<Stretch> stretches = List.of(
+                stretch(Kind.STEADY, 10, 70),
+                stretch("hot, 5 workers", Kind.CONTROL, 70, 80),
+                stretch("bursts, 5 workers", Kind.CONTROL, 80, 90),
+                stretch("bursts, grow", Kind.RESCALE, 90, 100),
+                stretch("bursts, grow", Kind.RESCALE, 100, 110),
+                stretch("bursts, grow", Kind.RESCALE, 110, 120));
+        slow(70, 20, 420);
+        slow(80, 20, 50);
+        slow(90, 20, 220);
+        slow(100, 20, 70);
+        slow(110, 20, 120);
+        Recording run = new Recording("test", stretches, seconds, recording(0).answers(), List.of());
+        assertThat(new Figures(run).lines()).anyMatch(line -> line.matches(" +bursts, grow +3 +100 +200 +70 .*"));
+    }
+
     private void slow(int second, int events, long millis) {
         seconds.get(second).latencies().recordValueWithCount(millis * 1000, events);
     }
@@ -191,7 +209,10 @@ class FiguresTest {
     }
 
     private static Stretch stretch(Kind kind, long from, long until) {
-        return new Stretch(
-                kind.name(), kind, from, until, 0.5, 8, Map.of(), Map.of(), new Cost(until - from, 1, 1, 1, 1, 1));
+        return stretch(kind.name(), kind, from, until);
+    }
+
+    private static Stretch stretch(String name, Kind kind, long from, long until) {
+        return new Stretch(name, kind, from, until, 0.5, 8, Map.of(), Map.of(), new Cost(until - from, 1, 1, 1, 1, 1));
     }
 }

@@ -48,6 +48,14 @@ public interface ObjectStore {
         return "";
     }
 
+    /**
+     * Whether an object of this name goes to the server whose turn it is, if the store has several. A writer of few, large objects
+     * numbers them, and picks their names by this, so that each server gets as many.
+     */
+    default boolean placesInTurn(String name, int turn) {
+        return true;
+    }
+
     default List<String> list(String prefix) throws IOException {
         return List.copyOf(sizes(prefix).keySet());
     }

@@ -111,7 +111,8 @@ public final class SstSorter implements AutoCloseable {
             int width = Keys.HASH_LIMIT / pieces;
             for (int from = 0; from < Keys.HASH_LIMIT; from += width) {
                 Slice slice = new Slice(from, from + width);
-                Optional<SstFile> run = pieces == 1 ? Optional.of(merge(spilled).run()) : mergeWithin(slice, spilled);
+                int turn = bucket * pieces + from / width;
+                Optional<SstFile> run = pieces == 1 ? Optional.of(merge(spilled).run()) : mergeWithin(slice, spilled, newFile(turn));
                 if (run.isPresent()) {
                     uploaded.add(upload(run.get()));
                 }
@@ -183,21 +184,30 @@ public final class SstSorter implements AutoCloseable {
         if (newestFirst.size() == 1) {
             return newestFirst.getFirst();
         }
-        SstFile run = mergeWithin(Slice.ALL, newestFirst).orElseThrow();
+        SstFile run = mergeWithin(Slice.ALL, newestFirst, newFile()).orElseThrow();
         deleteAll(newestFirst);
         return new SstView(run, Slice.ALL);
     }
 
-    private Optional<SstFile> mergeWithin(Slice slice, List<SstView> newestFirst) throws IOException {
+    private Optional<SstFile> mergeWithin(Slice slice, List<SstView> newestFirst, String name) throws IOException {
         List<SstView> within = newestFirst.stream()
                 .map(layer -> new SstView(layer.run(), slice))
                 .toList();
-        return files.merge(newFile(), within, false, () -> false);
+        return files.merge(name, within, false, () -> false);
     }
 
     private String newFile() {
         String name = runNames.get();
         localFiles.add(name);
+        return name;
+    }
+
+    private String newFile(int turn) {
+        String name = newFile();
+        while (!store.placesInTurn(name, turn)) {
+            localFiles.remove(name);
+            name = newFile();
+        }
         return name;
     }
 
