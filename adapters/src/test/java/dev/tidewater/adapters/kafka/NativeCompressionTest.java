@@ -2,9 +2,11 @@ package dev.tidewater.adapters.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +38,14 @@ class NativeCompressionTest {
     void aLibraryThatCannotBeLoadedIsNotCalledDamage(String compression) throws IOException {
         assertThat(readInAnotherJvm(compression, UNUSABLE))
                 .contains("fault=UNAVAILABLE", "cannot load the native library for " + compression, "noexec");
+    }
+
+    @Test
+    void theTransportKeepsEpollThoughTheTemporaryDirectoryIsUnusable(@TempDir Path own) throws IOException {
+        assumeTrue(Epoll.isAvailable());
+
+        assertThat(readInAnotherJvm("lz4", own.toString())).contains("epoll: true");
+        assertThat(own).isEmptyDirectory();
     }
 
     private static String readInAnotherJvm(String compression, String ownDirectory) throws IOException {
@@ -68,6 +79,7 @@ class NativeCompressionTest {
                     .orElseThrow()
                     .result()
                     .map(Records::count));
+            System.out.println("epoll: " + Epoll.isAvailable());
         }
     }
 }

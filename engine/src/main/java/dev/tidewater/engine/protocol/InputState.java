@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import java.util.Optional;
  * @param awaits the stages, senders first, that must catch up before this one may process anything. There are none once they have
  * @param lateEnds for a topic between stages, the offsets before which an operator has said to drop the bad records that are late
  * @param tableLoad present for a table that the job has read from its start
+ * @param verdicts on schemas that the job does not know
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -28,9 +30,10 @@ public record InputState(
         @Field(5) List<Position> backlogEnds,
         @Field(47) List<Integer> awaits,
         @Field(162) List<Position> lateEnds,
-        @Field(210) Optional<TableLoad> tableLoad) {
+        @Field(210) Optional<TableLoad> tableLoad,
+        @Field(250) List<SchemaVerdict> verdicts) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
-        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of(), Optional.empty());
+        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of(), Optional.empty(), List.of());
     }
 
     /** An offset in one partition. */
@@ -76,25 +79,26 @@ public record InputState(
 
     public InputState withUnread(List<Position> positions) {
         return new InputState(
-                topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds, tableLoad);
+                topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, verdicts);
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
-        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds, tableLoad);
+        return new InputState(
+                topicId, unread, truncated, resets, List.copyOf(positions), awaits, lateEnds, tableLoad, verdicts);
     }
 
     public InputState withAwaits(List<Integer> stages) {
         return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds, tableLoad);
+                topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages), lateEnds, tableLoad, verdicts);
     }
 
     public InputState withLateEnds(List<Position> positions) {
         return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions), tableLoad);
+                topicId, unread, truncated, resets, backlogEnds, awaits, List.copyOf(positions), tableLoad, verdicts);
     }
 
     public InputState withTableLoad(Optional<TableLoad> load) {
-        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, load);
+        return new InputState(topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, load, verdicts);
     }
 
     public List<TableLoad.Preload> preloads() {
@@ -103,6 +107,11 @@ public record InputState(
 
     public Optional<TableLoad.Preload> preloadOf(int partition) {
         return preloads().isEmpty() ? Optional.empty() : Optional.of(preloads().get(partition));
+    }
+
+    public InputState withVerdicts(List<SchemaVerdict> all) {
+        return new InputState(
+                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, List.copyOf(all));
     }
 
     public boolean dropsLateAt(int partition, long offset) {

@@ -13,7 +13,9 @@ import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -59,9 +61,9 @@ final class StandIn {
                 .toList());
     }
 
-    static InputSample.Entry event(long number, long millis) {
+    static Entry event(long number, long millis) {
         long key = number % 16 == 0 ? number / 16 % LARGE_KEYS : number * 7919 % KEYS;
-        return new InputSample.Entry(Codecs.LONG.encode(key), Codecs.LONG.encode(millis));
+        return new Entry(Codecs.LONG.encode(key), Codecs.LONG.encode(millis), List.of());
     }
 
     private static void process(Long key, Long millis, Context context) {

@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.memory.MemoryLog;
@@ -33,9 +34,7 @@ class InputSamplerTest {
 
             InputSample sample = new InputSampler(loop, log, then -> then.accept(Result.ok(committedUpTo(5)))).get();
 
-            assertThat(sample.topics().get("clicks"))
-                    .map(InputSample.Entry::value)
-                    .containsExactly(new byte[] {2}, new byte[] {4});
+            assertThat(sample.topics().get("clicks")).map(Entry::value).containsExactly(new byte[] {2}, new byte[] {4});
         }
     }
 

@@ -62,7 +62,8 @@ final class InputWatch {
                                     input.backlogEnds(),
                                     input.awaits(),
                                     input.lateEnds(),
-                                    input.tableLoad())));
+                                    input.tableLoad(),
+                                    input.verdicts())));
         }
     }
 

@@ -34,6 +34,7 @@ final class CallRunner {
     private final RangeCache cache;
     private final ParkedCopies copies;
     private final int partition;
+    private final Verdicts verdicts;
     private final Epoch epoch;
     private final UndeclaredStates.OfRange undeclared;
     private final Predicate<PendingCall> isHead;
@@ -57,6 +58,7 @@ final class CallRunner {
         this.cache = cache;
         this.copies = workshop.facilities().memory().parkedCopies();
         this.partition = partition;
+        this.verdicts = new Verdicts(workshop, partition);
         this.epoch = epoch;
         this.undeclared = undeclared;
         this.isHead = isHead;
@@ -130,7 +132,9 @@ final class CallRunner {
 
     /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
     boolean isForbidden(PendingCall pending) {
-        return !workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending));
+        return (!workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending)))
+                || (pending.work instanceof OfEvent event
+                        && verdicts.rejectsUnread(event.batch().records(), event.index()));
     }
 
     CallSite siteOf(PendingCall pending) {
