@@ -10,7 +10,6 @@
   <description>The engine's ports on real things: Kafka, sockets, disks and snapshot stores.</description>
 
   <properties>
-    <aws.version>2.59.7</aws.version>
     <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
   </properties>
 

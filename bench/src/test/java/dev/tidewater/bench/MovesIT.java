@@ -17,17 +17,25 @@ class MovesIT {
     @Test
     void shrinksUnderBurstsOverASlowNetworkAndASlowS3WithEveryAnswerRight(@TempDir Path scratch) throws Exception {
         Path output = scratch.resolve("output.txt");
-        ProcessBuilder bench = new ProcessBuilder(System.getProperty("tidewater.home") + "/tidewater", "bench", "moves-small")
+        ProcessBuilder bench = new ProcessBuilder(
+                        System.getProperty("tidewater.home") + "/tidewater", "bench", "moves-small")
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile());
-        bench.command().addAll(List.of("--meters=400", "--rate=100", "--workers=1", "--peak=2", "--partitions=2", "--no-pin"));
-        bench.command().addAll(List.of("--steps=shrink", "--warm-up=1s", "--steady=1s", "--window=1s", "--tail=0s", "--link=1"));
-        bench.command().addAll(List.of("--slow-s3", "--patience=60s", "--dir=" + scratch.resolve("cluster"), "--out=" + scratch));
+        bench.command()
+                .addAll(List.of("--meters=400", "--rate=100", "--workers=1", "--peak=2", "--partitions=2", "--no-pin"));
+        bench.command()
+                .addAll(List.of(
+                        "--steps=shrink", "--warm-up=1s", "--steady=1s", "--window=1s", "--tail=0s", "--link=1"));
+        bench.command()
+                .addAll(List.of(
+                        "--slow-s3", "--patience=60s", "--dir=" + scratch.resolve("cluster"), "--out=" + scratch));
         bench.environment().put("TIDEWATER_NO_BUILD", "1");
 
         Process process = bench.start();
         try {
-            assertThat(process.waitFor(5, TimeUnit.MINUTES)).as(Files.readString(output)).isTrue();
+            assertThat(process.waitFor(5, TimeUnit.MINUTES))
+                    .as(Files.readString(output))
+                    .isTrue();
         } finally {
             process.destroy();
             process.waitFor();

@@ -1,19 +1,17 @@
 package dev.tidewater.adapters.snapshots;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
-import java.io.InterruptedIOException;
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
@@ -46,7 +44,8 @@ final class SpreadStore implements OpenStore {
 
     @Override
     public void deleteAll(List<String> names) throws IOException {
-        askAll(share -> share.deleteAll(names.stream().filter(name -> holder(name).equals(share)).toList()));
+        askAll(share -> share.deleteAll(
+                names.stream().filter(name -> holder(name).equals(share)).toList()));
     }
 
     /** An object in another share than its own cannot be read, so it does not count. */

@@ -1,22 +1,22 @@
 package dev.tidewater.adapters.snapshots;
 
-import java.util.UUID;
-import dev.tidewater.engine.storage.sst.ColumnFamily;
-import dev.tidewater.engine.storage.cell.CellNames;
-import dev.tidewater.engine.storage.cell.CellWriter;
-import dev.tidewater.engine.storage.savepoint.SstSorter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.savepoint.SstSorter;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;

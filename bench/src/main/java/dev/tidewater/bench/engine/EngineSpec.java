@@ -1,9 +1,9 @@
 package dev.tidewater.bench.engine;
 
-import java.util.Map;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -24,7 +24,7 @@ public record EngineSpec(
         int partitions,
         Optional<String> bootstrap,
         Optional<String> store,
-Map<String, String> environment,
+        Map<String, String> environment,
         Optional<URI> url,
         List<String> settings,
         Optional<String> workerHeap,

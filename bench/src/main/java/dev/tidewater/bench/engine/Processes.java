@@ -1,10 +1,10 @@
 package dev.tidewater.bench.engine;
 
-import java.util.Map;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** What the bench does to processes and their files. */
 public final class Processes {

@@ -102,8 +102,7 @@ final class Tidewater implements Engine {
     @Override
     public void provideWorkers(int workers) throws InterruptedException {
         if (spec.url().isEmpty()) {
-            run(
-                    command("up", "--workers=" + wantedWorkers, "--spares=" + Math.max(0, workers - wantedWorkers)));
+            run(command("up", "--workers=" + wantedWorkers, "--spares=" + Math.max(0, workers - wantedWorkers)));
         }
         Awaiting.status(
                 api(), workers + " workers to join", now -> now.everyone().size() >= workers);

@@ -15,7 +15,8 @@ public final class SlowS3 implements AutoCloseable {
     private static final String BUCKET = "state";
 
     /** What its clients need. */
-    public static final Map<String, String> ENVIRONMENT = Map.of("AWS_ACCESS_KEY_ID", KEY, "AWS_SECRET_ACCESS_KEY", KEY);
+    public static final Map<String, String> ENVIRONMENT =
+            Map.of("AWS_ACCESS_KEY_ID", KEY, "AWS_SECRET_ACCESS_KEY", KEY);
 
     private final S3Proxy server;
     private final SlowHttpProxy front;
@@ -23,7 +24,8 @@ public final class SlowS3 implements AutoCloseable {
     /** @param port 0 for any that is free */
     public SlowS3(Path directory, int port) {
         try {
-            var blobs = new FilesystemNio2BlobStore(Files.createDirectories(directory).toAbsolutePath().toString());
+            var blobs = new FilesystemNio2BlobStore(
+                    Files.createDirectories(directory).toAbsolutePath().toString());
             blobs.createContainer(BUCKET);
             server = S3Proxy.builder()
                     .blobStore(blobs)

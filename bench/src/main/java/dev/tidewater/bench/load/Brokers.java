@@ -1,6 +1,5 @@
 package dev.tidewater.bench.load;
 
-import org.apache.kafka.clients.admin.LogDirDescription;
 import dev.tidewater.bench.engine.BenchException;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,6 +12,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.LogDirDescription;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -123,8 +123,8 @@ final class Brokers {
             byBroker.forEach((broker, directories) -> directories.forEach((path, directory) -> {
                 long freeBytes = directory.usableBytes().orElse(Long.MAX_VALUE);
                 if (freeBytes < RESERVE_BYTES) {
-                    throw new BenchException("broker " + broker + " has only " + freeBytes / 1_000_000 + " MB free in " + path
-                            + "; use a lower --rate, or more or larger disks");
+                    throw new BenchException("broker " + broker + " has only " + freeBytes / 1_000_000 + " MB free in "
+                            + path + "; use a lower --rate, or more or larger disks");
                 }
             }));
         }

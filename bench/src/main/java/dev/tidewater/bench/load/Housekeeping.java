@@ -64,8 +64,8 @@ final class Housekeeping {
             }
             if (counts) {
                 Brokers.Disks disks = brokers.disks();
-disks.requireRoom();
-disks.sizes().forEach(this::measure);
+                disks.requireRoom();
+                disks.sizes().forEach(this::measure);
             }
         } catch (KafkaException e) {
             LOG.debug("Housekeeping failed, and will be tried again", e);

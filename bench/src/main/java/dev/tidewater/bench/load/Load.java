@@ -62,7 +62,7 @@ public final class Load implements Workload {
             throw new BenchException(
                     "the job's topics at " + bootstrap + " have been used; the oracle needs a new job");
         }
-        brokers.useSmallSegments(Kafka.READINGS, Kafka.USAGE);
+        brokers.useSmallSegments(Kafka.READINGS, Kafka.USAGE, Kafka.NOTICES);
         addLanes(kafka, partitionCount);
 
         List<Ledger> ledgers = lanes.stream().map(lane -> lane.ledger).toList();

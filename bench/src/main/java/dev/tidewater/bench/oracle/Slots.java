@@ -1,7 +1,7 @@
 package dev.tidewater.bench.oracle;
 
-import java.util.stream.LongStream;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** One meter's slots: the part of its history that is loaded, and what was written over it. It forgets nothing. */
 final class Slots {
@@ -47,7 +47,7 @@ final class Slots {
         int entry = find(slot);
         if (entry < 0) {
             open(slot, slot + 1);
-entry = find(slot);
+            entry = find(slot);
         }
         written[entry + WH] += wh;
         written[entry + SEAL] = Mix.mix(written[entry + SEAL], digest);
@@ -69,7 +69,9 @@ entry = find(slot);
 
     /** Makes an entry for each of these slots that has none. Many cost little more than one. */
     void open(long fromSlot, long untilSlot) {
-        long[] missing = LongStream.range(fromSlot, untilSlot).filter(slot -> find(slot) < 0).toArray();
+        long[] missing = LongStream.range(fromSlot, untilSlot)
+                .filter(slot -> find(slot) < 0)
+                .toArray();
         int from = Math.clamp(fromSlot - history.firstSlot(), 0, loaded);
         int until = Math.clamp(untilSlot - history.firstSlot(), 0, loaded);
         long[] seals = from == until ? NONE : history.seals(meter, from, until);

@@ -34,7 +34,7 @@ public final class Commands {
                         new Aged(),
                         new Moves(),
                         new Moves.Small(),
-new Moves.Share(),
+                        new Moves.Share(),
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),

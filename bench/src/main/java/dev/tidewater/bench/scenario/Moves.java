@@ -149,7 +149,9 @@ class Moves extends Scenario {
         run.watch("warm-up", Kind.WARM_UP, options.warmUp);
         run.pin();
         catchUp(run);
-        run.steady(options.rate);
+        Stretch steady = run.steady(options.rate);
+        catchUp(run);
+        run.announce(format("steady: p99 was %.0f ms", run.p99Millis(steady)));
         for (int round = 0; round < rounds; round++) {
             for (Case traffic : cases) {
                 for (Step step : steps) {

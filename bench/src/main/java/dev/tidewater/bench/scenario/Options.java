@@ -1,11 +1,10 @@
 package dev.tidewater.bench.scenario;
 
-import java.util.Map;
-import dev.tidewater.bench.handicap.SlowS3;
 import dev.tidewater.bench.check.MeterKeys;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.EngineSpec;
 import dev.tidewater.bench.engine.JobChoice;
+import dev.tidewater.bench.handicap.SlowS3;
 import dev.tidewater.bench.load.LoadSpec;
 import dev.tidewater.bench.load.Shard;
 import dev.tidewater.bench.load.Traffic;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -295,7 +295,7 @@ final class Options {
                 partitions,
                 Optional.ofNullable(bootstrap),
                 s3.map(SlowS3::location).or(() -> Optional.ofNullable(store)),
-s3.isPresent() ? SlowS3.ENVIRONMENT : Map.of(),
+                s3.isPresent() ? SlowS3.ENVIRONMENT : Map.of(),
                 Optional.ofNullable(url),
                 settings,
                 Optional.ofNullable(workerHeap),

@@ -15,7 +15,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 
 /** Grows and shrinks a job other than metering, and says how its state compares with the cache. */
 abstract class QueryScenario extends Scenario {

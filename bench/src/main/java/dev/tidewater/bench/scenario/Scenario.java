@@ -1,6 +1,5 @@
 package dev.tidewater.bench.scenario;
 
-import picocli.CommandLine.Option;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.JobChoice;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** What all scenarios do around their script: start, load the history; then bill, check, clean up and report. */

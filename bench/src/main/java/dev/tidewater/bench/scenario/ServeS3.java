@@ -6,7 +6,9 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "s3", description = "Only run the server of --slow-s3, until Ctrl-C, to time savepoints and imports against it.")
+@Command(
+        name = "s3",
+        description = "Only run the server of --slow-s3, until Ctrl-C, to time savepoints and imports against it.")
 final class ServeS3 implements Callable<Integer> {
     @Option(names = "--dir", required = true, description = "Keeps the objects.")
     Path directory;

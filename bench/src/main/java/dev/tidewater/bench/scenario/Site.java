@@ -1,16 +1,16 @@
 package dev.tidewater.bench.scenario;
 
-import java.util.Optional;
-import dev.tidewater.bench.handicap.SlowS3;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.EngineProvider;
 import dev.tidewater.bench.engine.JobChoice;
 import dev.tidewater.bench.engine.Processes;
+import dev.tidewater.bench.handicap.SlowS3;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

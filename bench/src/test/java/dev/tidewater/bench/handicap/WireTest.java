@@ -23,7 +23,10 @@ class WireTest {
     @Test
     void bytesArePaidForInProcessorTime() {
         Wire.start("test", 0, 16, 0)
-                .carry(2_000_000, () -> reading.complete(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime()));
+                .carry(
+                        2_000_000,
+                        () -> reading.complete(
+                                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime()));
         assertThat(reading.join()).isGreaterThanOrEqualTo(32 * MILLI);
     }
 }

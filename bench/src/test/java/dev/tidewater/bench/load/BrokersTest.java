@@ -11,7 +11,8 @@ class BrokersTest {
     @Test
     void onlyANearlyFullDiskEndsTheRun() {
         assertThatCode(withFree(5_000_000_000L)::requireRoom).doesNotThrowAnyException();
-        assertThatThrownBy(withFree(900_000_000)::requireRoom).hasMessageContaining("broker 7 has only 900 MB free in /data");
+        assertThatThrownBy(withFree(900_000_000)::requireRoom)
+                .hasMessageContaining("broker 7 has only 900 MB free in /data");
     }
 
     private static Brokers.Disks withFree(long bytes) {

@@ -22,8 +22,12 @@ class SourcesTest {
     @Test
     void aBurstIsOneMetersReadingsForDifferentSlotsOfItsHistory() {
         Feed.Source bursts = sources(1000).surges(Surge.LATE_READINGS, _ -> true);
-        List<Feed.Addressed> burst = Stream.generate(() -> Objects.requireNonNull(bursts.next(0))).limit(28).toList();
-        assertThat(burst).extracting(Feed.Addressed::index).containsOnly(burst.getFirst().index());
+        List<Feed.Addressed> burst = Stream.generate(() -> Objects.requireNonNull(bursts.next(0)))
+                .limit(28)
+                .toList();
+        assertThat(burst)
+                .extracting(Feed.Addressed::index)
+                .containsOnly(burst.getFirst().index());
         assertThat(burst)
                 .extracting(it -> MeterClock.FIRST_LIVE_SLOT - ((Event.Reading) it.event()).ts() / History.SLOT_MILLIS)
                 .doesNotHaveDuplicates()
@@ -40,7 +44,10 @@ class SourcesTest {
     @Test
     void eachBillingTakesAnotherSampleAndNoMeterTwice() {
         Sources sources = sources(1000);
-        assertThat(all(sources.sweep(30, true))).hasSize(30).doesNotHaveDuplicates().isNotEqualTo(all(sources.sweep(30, true)));
+        assertThat(all(sources.sweep(30, true)))
+                .hasSize(30)
+                .doesNotHaveDuplicates()
+                .isNotEqualTo(all(sources.sweep(30, true)));
         assertThat(all(sources.sweep(1000, true))).hasSize(1000).doesNotHaveDuplicates();
     }
 

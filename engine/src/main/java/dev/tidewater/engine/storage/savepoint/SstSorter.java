@@ -112,7 +112,8 @@ public final class SstSorter implements AutoCloseable {
             for (int from = 0; from < Keys.HASH_LIMIT; from += width) {
                 Slice slice = new Slice(from, from + width);
                 int turn = bucket * pieces + from / width;
-                Optional<SstFile> run = pieces == 1 ? Optional.of(merge(spilled).run()) : mergeWithin(slice, spilled, newFile(turn));
+                Optional<SstFile> run =
+                        pieces == 1 ? Optional.of(merge(spilled).run()) : mergeWithin(slice, spilled, newFile(turn));
                 if (run.isPresent()) {
                     uploaded.add(upload(run.get()));
                 }
