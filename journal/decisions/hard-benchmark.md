@@ -2,3 +2,37 @@
 ## The problem
 On one machine `everyday` showed about 30 ms added to p99. On separate machines, with 10 GB and two cores a worker, the same build added 0.8 to 1.5 s
 on the public load, 55 s with bursts of old readings, and 77 s with orders that overtook each other. No fix could be judged without such machines.
+
+## How to slow the network
+| option | for | against |
+| --- | --- | --- |
+| netem in a network namespace | It delays Kafka's traffic too. | It needs root and a kernel module. The kernel that we develop on lacks that module. |
+| a TCP proxy before each worker | It needs nothing of the worker. | A node advertises the port that it listens on, and the proxy's work is not on the worker's core. Not built. |
+| TLS with the processor's AES switched off | It needs no code. | It gives no delay, and its cost cannot be chosen. |
+| **a Java agent that wraps the engine's `Network`** | Delay, cost and rate are each a number, and the cost falls on the worker's core. | Kafka's traffic is not slowed. It finds the engine by name, so `MovesIT` checks that it still does. |
+
+To make a small move last, the agent limits the link. A fixed `transfer-bytes-per-second` would have switched off the throttle, which is part of what collapses.
+
+## What it shows
+`moves-small` shrinks from 3 workers to 2, with 4,000 meters and 1,500 events/s. These are single runs on four cores, with every answer right.
+The hypervisor withheld 22% of the processor time.
+
+| worst second's p99 | in the shrink | with no rescale | the shrink took | misses that stopped a range in it |
+| --- | --- | --- | --- | --- |
+| bursts, the bundled job | 10.1 s | 0.23 s | 16 s | 50,645 |
+| bursts, the plain job | 33.3 s | 0.27 s | 51 s, of which 30 copied nothing | 148,050 |
+| five orders, the plain job | 95 ms | 60 ms | 23 s | 2,141 |
+
+The chain of orders moved 174 MB, where one order had moved 98. At this size its working set is too small to cost any latency.
+We did not measure what each handicap adds by itself.
+
+## Wrong guesses
+- **That four cores could carry 12,000 events/s.** The load, the broker and the controller share the one core that is left, and it was full. The steady p99 was seconds.
+  Half of the processor time was being withheld then, so the report now says how much is.
+- **That the workers could be pinned as soon as the history is in.** They were still compiling. `moves` now pins them after the warm-up. Even so the small form's steady p99 is
+  200 to 360 ms, and falls to 60 within two minutes. So compare a rescale with its control, and not with the steady stretch.
+- **That an import worked with several loaders.** Only the first one asks for the job's status, so the others waited for ever to see the history copied.
+
+## An even spread over the stores
+An object's name decides its store, and that rule is part of the stored format. An import of 2 TB has only 2,560 large files, so chance gave the fullest of 80 stores 34 GB where 24 is even.
+The import now tries names until one falls to the store whose turn it is. That costs some tens of hashes for each file, and no reader changes.

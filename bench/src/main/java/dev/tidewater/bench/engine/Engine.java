@@ -11,7 +11,7 @@ public interface Engine {
     /** Returns once a new, empty job is running on its four topics, and the spares are ready. */
     void start(int workers, int spares) throws InterruptedException;
 
-    /** Instead of {@link #start}, for a shard that only sends and checks: returns once the job's topics exist. */
+    /** Instead of {@link #start}, for a shard that only sends and checks: returns once the job runs. */
     default void attach() throws InterruptedException {
         throw new BenchException("this engine cannot be shared by shards; leave out --shard");
     }

@@ -75,7 +75,7 @@ final class Tidewater implements Engine {
     @Override
     public void attach() throws InterruptedException {
         api = new TidewaterApi(spec.url().orElseThrow(), credentials);
-        status = Awaiting.status(api, "a controller to answer", _ -> true);
+        awaitRunning();
     }
 
     @Override
@@ -248,7 +248,7 @@ final class Tidewater implements Engine {
 
     /** Gives the first rescale, unless the job has had one, and returns once the job runs. */
     private void startRemote(int workers) throws InterruptedException {
-        attach();
+        api = new TidewaterApi(spec.url().orElseThrow(), credentials);
         status = Awaiting.status(
                 api(),
                 workers + " workers to join",
@@ -256,6 +256,10 @@ final class Tidewater implements Engine {
         if (status.wantedWorkers() == 0) {
             rescale(workers);
         }
+        awaitRunning();
+    }
+
+    private void awaitRunning() throws InterruptedException {
         status = Awaiting.status(
                 api(), "the job to run", now -> now.running() && now.plan().finished());
     }

@@ -127,7 +127,7 @@ public record Recording(
                         stretch.withMoreEvents(other.sum(List.of(stretch)).answered()))
                 .toList();
         List<String> allNotes =
-                Stream.concat(notes.stream(), other.notes.stream()).toList();
+                Stream.concat(notes.stream(), other.notes.stream()).distinct().toList();
         return new Recording(title, joint, List.copyOf(merged.values()), answers.plus(other.answers), allNotes);
     }
 

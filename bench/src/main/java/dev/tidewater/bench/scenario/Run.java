@@ -99,6 +99,8 @@ final class Run {
     void loadHistory(boolean imported) throws InterruptedException {
         if (imported) {
             note("history: imported as a savepoint");
+        }
+        if (imported && options.shard.leads()) {
             announce("Waiting for the workers to copy the imported history");
             observer.await(
                     "the imported history to be copied",
