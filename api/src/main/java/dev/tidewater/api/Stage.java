@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.spi.Expiry;
+import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -69,6 +70,16 @@ public final class Stage<K, V> {
         return !parts.isInternal && (parts.readsTable || parts.takesTombstones);
     }
 
+    /** Whether its input feeds the table of a join as of event time. The last of its {@link #onLate} functions then passes late rows on. */
+    public boolean readsVersions() {
+        return parts.readsVersions;
+    }
+
+    /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
+    boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
+        return parts.takesOnlyRowsFrom.contains(sender.name());
+    }
+
     /** Whether it goes on past records that compaction removed before they were read. */
     public boolean acceptsCompaction() {
         return parts.acceptsCompaction;
@@ -122,6 +133,11 @@ public final class Stage<K, V> {
         return parts.startsAfter;
     }
 
+    /** The join with a table that it begins with, unless that goes by event time. */
+    public @Nullable TableLookup<K, V> tableLookup() {
+        return parts.tableLookup;
+    }
+
     /** Whether even what compaction removed from a new job's backlog is a loss. */
     public boolean needsWholeBacklog() {
         return parts.needsWholeBacklog;
@@ -160,6 +176,7 @@ public final class Stage<K, V> {
             copy.onFailure = OnFailure.DEAD_LETTER;
             copy.startsAfter = List.of();
             copy.needsWholeBacklog = false;
+            copy.readsVersions = false;
         });
     }
 
@@ -190,6 +207,13 @@ public final class Stage<K, V> {
         }
 
         public Builder<K, V> partitionedBy(Partitioner partitioner) {
+            String name = partitioner.name();
+            boolean isTaken = Stream.of(ClientHash.values())
+                    .anyMatch(known -> known.name().equals(name));
+            if (!(partitioner instanceof ClientHash) && (isTaken || !name.matches("\\w+"))) {
+                throw new IllegalArgumentException("a partitioner cannot be called '" + name
+                        + "'; give it a name of letters, digits and underscores that no constant of Partitioner has");
+            }
             parts.partitioner = partitioner;
             return this;
         }
@@ -212,6 +236,18 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> readingTable() {
             parts.readsTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#readsVersions}. */
+        public Builder<K, V> readingVersions() {
+            parts.readsVersions = true;
+            return this;
+        }
+
+        /** Not for jobs. A join names the stages that send it only its table's rows. */
+        public Builder<K, V> takingOnlyRowsFrom(List<String> senders) {
+            parts.takesOnlyRowsFrom = List.copyOf(senders);
             return this;
         }
 
@@ -323,6 +359,12 @@ public final class Stage<K, V> {
             parts.startsAfter = Stream.concat(parts.startsAfter.stream(), Stream.of(stage))
                     .distinct()
                     .toList();
+            return this;
+        }
+
+        /** Not for jobs. This is how {@code KeyedFlow.join} tells the engine which records of its stage are the table's. */
+        public Builder<K, V> lookingUp(TableLookup<K, V> lookup) {
+            parts.tableLookup = lookup;
             return this;
         }
 

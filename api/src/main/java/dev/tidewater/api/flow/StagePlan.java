@@ -7,6 +7,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
+import dev.tidewater.api.spi.TableLookup;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,10 +30,10 @@ final class StagePlan<K, V> {
     private final Set<StagePlan<?, ?>> onlyRows = new HashSet<>();
 
     private final Branches<K, V> input = new Branches<>();
-    private final Branches<K, V> late = new Branches<>();
     private final List<Placed<K>> operators = new ArrayList<>();
     private final Set<String> operatorsStates = new HashSet<>();
     private boolean passesLateOn;
+    private boolean hasLateFunction;
     private boolean isTable;
     private boolean needsEveryRecord;
 
@@ -49,8 +50,9 @@ final class StagePlan<K, V> {
         return input;
     }
 
-    Branches<K, V> late() {
-        return late;
+    /** Says that a join needs this stage's late events. */
+    void passLateOn() {
+        passesLateOn = true;
     }
 
     /** What the builder has been told so far. */
@@ -82,13 +84,25 @@ final class StagePlan<K, V> {
         senders.stream().filter(sender -> !stream.contains(sender)).forEach(onlyRows::add);
     }
 
-    /** Has the sources of this stage's results wait for another stage, except one that the other needs. */
-    void startAfter(StagePlan<?, ?> other) {
-        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(sender -> sender.startAfter(other));
+    /**
+     * Has the sources of this stage's results wait for another stage, except one that the other needs.
+     *
+     * @param waiting gains their names
+     */
+    void startAfter(StagePlan<?, ?> other, List<String> waiting) {
+        senders.stream()
+                .filter(sender -> !onlyRows.contains(sender))
+                .forEach(sender -> sender.startAfter(other, waiting));
         if (senders.isEmpty() && !other.needs(this)) {
             awaited.add(other);
+            waiting.add(settings().name());
             builder.startingAfter(other.settings().name());
         }
+    }
+
+    @SuppressWarnings("unchecked") // The stage was made for this join, and reads its values.
+    void lookUp(TableLookup<K, ?> lookup) {
+        builder.lookingUp((TableLookup<K, V>) lookup);
     }
 
     private boolean needs(StagePlan<?, ?> other) {
@@ -108,10 +122,14 @@ final class StagePlan<K, V> {
     }
 
     Stage<?, ?> build() {
-        if (!late.isEmpty() && !passesLateOn) {
-            passesLateOn = true;
-            builder.onLate(late::accept);
+        if (passesLateOn && !hasLateFunction) {
+            hasLateFunction = true;
+            builder.onLate((key, value, context) -> input.accept(key, value, new LateCall(context)));
         }
+        builder.takingOnlyRowsFrom(onlyRows.stream()
+                .map(sender -> sender.settings().name())
+                .sorted()
+                .toList());
         if (isTable && !needsEveryRecord) {
             builder.acceptingCompaction();
         }

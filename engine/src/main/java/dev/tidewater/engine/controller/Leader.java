@@ -14,6 +14,7 @@ import dev.tidewater.engine.controller.membership.ClosingTerms;
 import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.membership.FailureDetector;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.OutputInheritance;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
@@ -84,6 +85,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
+    private final ProgressRelay progressRelay;
     private final FeatureLevelRaiser levels;
     private final Parts parts = new Parts();
 
@@ -115,7 +117,8 @@ final class Leader implements RpcEndpoint.Handler {
         this.hungCalls = new HungCalls(context, roster, stuck, copies);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
-        this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
+        this.journalReplacer =
+                new JournalReplacer(context, journal, roster, closingTerms, savepoints, this::endWithoutFence);
         this.lostTails = new LostTails(context, closingTerms);
         this.repeats = new RepeatedResults(context);
         this.levels = new FeatureLevelRaiser(context, controllers, copies);
@@ -133,6 +136,7 @@ final class Leader implements RpcEndpoint.Handler {
                 new SchemaRejecter(context, roster, copies),
                 levels);
         TableWaits tableWaits = new TableWaits(context, roster);
+        this.progressRelay = new ProgressRelay(context);
         this.overview = new StatusBuilder(
                 context, roster, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
         this.replies = new DurableReplies(context, overview);
@@ -209,6 +213,7 @@ final class Leader implements RpcEndpoint.Handler {
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
             case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
+            case Message.ProgressWanted wish -> progressRelay.onWanted(wish);
             case Message.Assignment _,
                     Message.Unchanged _,
                     Message.Evicted _,
@@ -274,6 +279,7 @@ final class Leader implements RpcEndpoint.Handler {
             }
             Fallbacks.log(context, report);
             lostTails.onReport(report);
+            report.pendingOutputs().forEach(pending -> OutputInheritance.log(context, pending));
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);
