@@ -240,7 +240,8 @@ final class Run {
     /** Gives an order within a disturbance. The time until shares are carried counts from the last one. */
     void order(int workers) throws InterruptedException {
         if (engine.lacksWorkers(workers)) {
-            note("caveat: an order had to wait for new workers, since released ones had exited; more spares avoid that");
+            note(
+                    "caveat: an order had to wait for new workers, since released ones had exited; more spares avoid that");
             provideWorkers(workers);
         }
         lastOrderMicros = WallClock.micros();
