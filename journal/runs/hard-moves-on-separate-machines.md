@@ -1,0 +1,8 @@
+# Hard moves on separate machines
+
+**The question.** On one machine, a burst of late readings in a move fell from 7 s over its control to 0.2 s once fetches were rehearsed
+and batched. That machine has no real network, a tenth of the state, and a host that withholds CPU. Does the gain hold at 10 GB a worker on
+two cores each, with a job written from the docs? What is the next bottleneck there?
+
+**The smallest cluster that answers it** is one fortieth of the fleet: 8 workers of 2 cores, 3 brokers, 6 stores (for their disks), a
+controller and a loader. A case takes about seven minutes, so two such fleets run side by side, each with its own cases.
