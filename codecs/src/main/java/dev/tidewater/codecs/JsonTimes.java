@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.Set;
@@ -43,7 +44,7 @@ final class JsonTimes extends SimpleModule {
             JsonTimes.class.getResource("/" + PACKAGE.replace('.', '/') + "JavaTimeModule.class") != null;
 
     private static final Set<Class<?>> GUESSED =
-            Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class, LocalDateTime.class, LocalDate.class);
+            Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class, LocalDateTime.class, LocalDate.class, LocalTime.class);
 
     JsonTimes() {
         super("java.time by default");
@@ -163,8 +164,8 @@ final class JsonTimes extends SimpleModule {
                         "the time %s is a number of no known unit; declare it as a long, or send it as ISO 8601 text",
                         parser.getText());
             }
-            if ((handledType() == LocalDateTime.class && text.endsWith("Z"))
-                    || (handledType() == LocalDate.class && text.contains("T"))) {
+            boolean isDateOrTimeAlone = handledType() == LocalDate.class || handledType() == LocalTime.class;
+            if ((handledType() == LocalDateTime.class && text.endsWith("Z")) || (isDateOrTimeAlone && text.contains("T"))) {
                 context.reportInputMismatch(
                         this,
                         "a %s cannot hold all of '%s'; declare it as a type that does, such as OffsetDateTime",

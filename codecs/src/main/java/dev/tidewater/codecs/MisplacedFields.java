@@ -15,10 +15,13 @@ final class MisplacedFields {
     private record Envelope(String maker, String mark, String holder) {}
 
     private static final List<Envelope> ENVELOPES = List.of(
-            new Envelope("Kafka Connect", "schema", "payload"),
-            new Envelope("Debezium", "op", "after"),
-            new Envelope("Debezium", "op", "before"),
-            new Envelope("CloudEvents", "specversion", "data"));
+            new Envelope("a Kafka Connect", "schema", "payload"),
+            new Envelope("a Debezium", "op", "after"),
+            new Envelope("a Debezium", "op", "before"),
+            new Envelope("a CloudEvents", "specversion", "data"),
+            new Envelope("a CloudEvents", "specversion", "data_base64"),
+            new Envelope("an EventBridge", "detail-type", "detail"),
+            new Envelope("an SNS", "TopicArn", "Message"));
 
     /** These hold the value itself even with no mark beside them. Any other object may be a thing of its own, with its own {@code id}. */
     private static final Set<String> HOLDERS = Set.of("payload", "after");
@@ -65,6 +68,10 @@ final class MisplacedFields {
                     }
                 }
             }
+            if (!isAnyGiven && name.text().equals("payload") && object.inside(name).isEmpty()) {
+                // An outbox table holds its JSON as text, in which the parser sees no names.
+                return Optional.of(enveloped("the value", name, maker));
+            }
         }
         return Optional.empty();
     }
@@ -89,6 +96,6 @@ final class MisplacedFields {
 
     private static String enveloped(String what, Name holder, Optional<String> maker) {
         return "%s is inside '%s', in %s envelope; read it with a type that has the field '%s', or send it bare"
-                .formatted(what, holder.text(), maker.map("a "::concat).orElse("an"), holder.text());
+                .formatted(what, holder.text(), maker.orElse("an"), holder.text());
     }
 }

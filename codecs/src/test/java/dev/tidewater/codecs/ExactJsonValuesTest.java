@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
 import java.time.Period;
@@ -104,6 +105,17 @@ class ExactJsonValuesTest {
         assertThatThrownBy(() -> read(JsonCodec.of(Times.class), json))
                 .isInstanceOf(BadRecordException.class)
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void aTimeOfDayDoesNotDropADate() {
+        record Opening(LocalTime at) {}
+        Codec<Opening> codec = JsonCodec.of(Opening.class);
+
+        assertThat(read(codec, "{'at':'10:00'}").at()).isEqualTo(LocalTime.of(10, 0));
+        assertThatThrownBy(() -> read(codec, "{'at':'2027-01-01T10:00'}"))
+                .isInstanceOf(BadRecordException.class)
+                .hasMessageContaining("cannot hold all");
     }
 
     @Test

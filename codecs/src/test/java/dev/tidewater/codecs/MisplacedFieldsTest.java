@@ -31,6 +31,10 @@ class MisplacedFieldsTest {
             {'before':null,'after':{'units':3},'op':'c','ts_ms':1}       | Debezium
             {'before':{'units':3},'after':null,'op':'d','id':'e'}        | 'units' is inside 'before'
             {'specversion':'1.0','id':'e','data':{'units':3}}            | CloudEvents
+            {'specversion':'1.0','data_base64':'e30='}                   | CloudEvents
+            {'id':'e','detail-type':'use','detail':{'units':3}}          | 'units' is inside 'detail', in an EventBridge
+            {'TopicArn':'t','Message':'{}'}                              | inside 'Message', in an SNS envelope
+            {'payload':'{}'}                                             | the value is inside 'payload'
             {'id':'e','payload':{'customer_id':'c'}}                     | 'customerId' is inside 'payload'
             {'records':[{'usage':{'units':3}}]}                          | 'units' is inside 'records'
             {'CustomerId':'c','Units':3}                                 | 'CustomerId' where the type has 'customerId'
