@@ -24,6 +24,9 @@ The hypervisor withheld 22% of the processor time.
 | five orders, the plain job | 95 ms | 60 ms | 23 s | 2,141 |
 
 The chain of orders moved 174 MB, where one order had moved 98. At this size its working set is too small to cost any latency.
+With `--meters 100000 --history 700 --aged-days 0 --rate 8000 --link 30` the chain's worst p99 was 293 ms, against 76 with no rescale.
+With 150,000 meters at 24,000 events/s, the rescale and its control both took over 3 s, so that run shows nothing. The core of the load and the broker was 90% busy.
+So four cores have not shown the collapse under orders that overtake each other.
 We did not measure what each handicap adds by itself.
 
 ## Wrong guesses
