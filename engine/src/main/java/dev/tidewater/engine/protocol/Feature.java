@@ -35,7 +35,10 @@ public enum Feature {
     CODEC_EXAMPLES(1),
 
     /** A job knows when it was created, so that its fencing tokens follow those of earlier jobs. */
-    CREATION_TIME(1);
+    CREATION_TIME(1),
+
+    /** A handover names the keys that were changed since earlier owners froze their copies. */
+    WRITTEN_KEYS(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

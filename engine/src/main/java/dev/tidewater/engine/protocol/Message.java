@@ -272,13 +272,15 @@ public sealed interface Message {
      *
      * @param sinceFenceMillis how long ago, at least, an earlier owner of its keys was fenced, if one may have been
      * @param pendingOutputs all that may be unpublished for its keys
+     * @param ancestors this epoch and those before it, if it knows which keys it has changed; otherwise none
      */
     @Case(10)
     record Handover(
             @Field(1) String instance,
             @Field(2) Checkpoint closing,
             @Field(60) Optional<Long> sinceFenceMillis,
-            @Field(260) List<PendingOutputs> pendingOutputs)
+            @Field(260) List<PendingOutputs> pendingOutputs,
+            @Field(320) List<Ancestor> ancestors)
             implements Notice {}
 
     /** Controller to worker, admitted or not: the job's store has this marker or a later one. */

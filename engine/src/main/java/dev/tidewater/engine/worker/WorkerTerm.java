@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -174,8 +175,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 link::reportSoon);
         this.snapshots = new FlushScheduler(facilities, ranges.values());
         WorkingSetSaver workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
-        this.departures = new MigrationSource(
-                facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(RangeTask::frozenCopy));
+        this.departures = new MigrationSource(facilities, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(facilities, layout);
         this.cuts = new SavepointHandler(workshop, ranges);
         this.partCopies = new PartCopies(facilities);
@@ -243,7 +243,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 Optional<Long> fencedNanos = workshop.services().fences().nanosOf(handover.sinceFenceMillis());
                 handovers.put(
                         handover.closing().epoch(),
-                        new RangeTask.Handed(handover.closing(), fencedNanos, handover.pendingOutputs()));
+                        new RangeTask.Handed(handover.closing(), fencedNanos, handover.pendingOutputs(), handover.ancestors()));
                 workshop.committer().outputs().inherited().onHandover(handover);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -354,7 +354,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             }
         }
         for (Grant grant : assignment.grants()) {
-            RangeTask range = ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant));
+            RangeTask range = ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant, this::frozenCopy));
             range.update(grant);
             range.beginIfReady(handovers);
         }
@@ -366,6 +366,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         cuts.onLeader(assignment.controller());
         link.reportSoon();
         wake();
+    }
+
+    private Optional<RangeState> frozenCopy(Epoch epoch) {
+        return Optional.ofNullable(ranges.get(epoch)).flatMap(RangeTask::frozenCopy);
     }
 
     private void wake() {

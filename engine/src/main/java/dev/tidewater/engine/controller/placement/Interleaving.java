@@ -39,7 +39,7 @@ public final class Interleaving {
     public List<Placement> plan(List<Holding> holdings, Function<List<Holding>, List<Placement>> planner) {
         List<Holding> inTurns = holdings.stream()
                 .map(each ->
-                        new Holding(renumber(each.range(), turnsByPartition), each.owner(), each.load(), each.bytes()))
+                        each.renumbered(renumber(each.range(), turnsByPartition)))
                 .toList();
         return planner.apply(inTurns).stream()
                 .map(each -> new Placement(renumber(each.range(), partitionsByTurn), each.owner()))

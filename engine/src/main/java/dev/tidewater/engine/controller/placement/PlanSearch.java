@@ -55,12 +55,14 @@ final class PlanSearch {
         return partitions > workers && layout.size() > MOST_READS * partitions;
     }
 
+    /** Moves nothing merely to have the input read less often. */
+    List<Placement> evenOut() {
+        return bestInPlace().layout();
+    }
+
     List<Placement> plan() {
         double share = load.total() / workers.size();
-        Attempt best = attempt(LoadBounds.narrow(share), 0);
-        if (!keepsLimits(best)) {
-            best = better(best, attempt(LoadBounds.wide(share), 0));
-        }
+        Attempt best = bestInPlace();
         if (orphaned > 0 && orphaned == minimum) {
             // All that may move has to move anyway.
             return best.layout();
@@ -74,15 +76,18 @@ final class PlanSearch {
         return best.layout();
     }
 
+    private Attempt bestInPlace() {
+        double share = load.total() / workers.size();
+        Attempt narrow = attempt(LoadBounds.narrow(share), 0);
+        return keepsLimits(narrow) ? narrow : better(narrow, attempt(LoadBounds.wide(share), 0));
+    }
+
     private Attempt attempt(LoadBounds band, double gathered) {
         List<Placement> start = gathered > 0 ? Defragmenter.of(current, workers.size(), size, gathered) : current;
         Balancing balancing = new Balancing(load, size, workers, band);
         List<Placement> balanced = balancing.run(start, BUDGET * minimum);
         List<Placement> layout = FewerSources.of(current, balanced, workers, load, band);
-        double moved = 0;
-        for (Transfer transfer : Transfer.between(current, layout)) {
-            moved += transfer.moves() ? size.weight(transfer.range()) : 0;
-        }
+        double moved = Transfer.moved(current, layout, size);
         return new Attempt(
                 layout,
                 (long) Math.ceil(10 * balancing.strain(layout)),

@@ -23,7 +23,7 @@ public final class Planner {
         requireWorkers(workers);
         List<Holding> sorted = sorted(holdings);
         List<Placement> current = placements(sorted);
-        return keepUntouched(current, new PlanSearch(sorted, workers, Ranges.joinNeighbours(current)).plan());
+        return keepUntouched(current, new Homeward(sorted, workers).plan());
     }
 
     /** For failover: moves only the ranges that must move, cutting them if they are too few to spread evenly. */

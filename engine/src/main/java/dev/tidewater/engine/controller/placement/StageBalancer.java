@@ -54,7 +54,7 @@ public final class StageBalancer {
         return holdings.stream()
                 .filter(each -> stage.indexOf(each.range().partition()) >= 0)
                 .map(each ->
-                        new Holding(renumber(each.range(), stage::indexOf), each.owner(), each.load(), each.bytes()))
+                        each.renumbered(renumber(each.range(), stage::indexOf)))
                 .toList();
     }
 

@@ -22,6 +22,15 @@ record Transfer(Range range, Term from, Term to) {
         return transfers;
     }
 
+    /** The weight of the hashes whose owners differ. */
+    static double moved(List<Placement> current, List<Placement> planned, Profile profile) {
+        double moved = 0;
+        for (Transfer transfer : between(current, planned)) {
+            moved += transfer.moves() ? profile.weight(transfer.range()) : 0;
+        }
+        return moved;
+    }
+
     boolean moves() {
         return from.compareTo(to) != 0;
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.planning;
 
+import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
@@ -31,9 +32,13 @@ final class Candidates {
         this.roster = roster;
     }
 
-    /** Workers that are still leaving come first, because they have the state. */
+    /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
     List<Term> forRescale(int wanted) {
-        List<Term> workers = fill(staying(), wanted, List.of(Role.LEAVING, Role.SPARE));
+        Copies copies = new Copies(state, roster);
+        List<Term> withState = Stream.of(staying(), fill(List.of(), Integer.MAX_VALUE, List.of(Role.LEAVING)))
+                .flatMap(terms -> copies.emptiestLast(terms).stream())
+                .toList();
+        List<Term> workers = fill(withState, wanted, List.of(Role.SPARE));
         return workers.isEmpty() ? active() : workers;
     }
 
@@ -138,6 +143,14 @@ final class Candidates {
 
     boolean isOutdated(Term term) {
         return state.isOutdated(state.member(term));
+    }
+
+    /** Of the current ranges, alive or not. */
+    Set<Term> owners() {
+        return state.tenures().stream()
+                .filter(EpochState::isCurrent)
+                .map(EpochState::owner)
+                .collect(Collectors.toSet());
     }
 
     boolean hasOrphans() {

@@ -23,11 +23,13 @@ import java.util.Optional;
 final class Holdings {
     private final ControlState state;
     private final HeartbeatTracker roster;
+    private final Copies copies;
     private final Map<Epoch, Holding> known = new HashMap<>();
 
     Holdings(ControlState state, HeartbeatTracker roster) {
         this.state = state;
         this.roster = roster;
+        this.copies = new Copies(state, roster);
     }
 
     List<Holding> current() {
@@ -111,8 +113,8 @@ final class Holdings {
         }
         Holding last = known.get(tenure.epoch());
         if (last != null) {
-            return new Holding(tenure.range(), owner, last.load(), last.bytes());
+            return new Holding(tenure.range(), owner, last.load(), last.bytes(), copies.of(tenure));
         }
-        return new Holding(tenure.range(), owner, List.of(), tenure.closingBytes());
+        return new Holding(tenure.range(), owner, List.of(), tenure.closingBytes(), copies.of(tenure));
     }
 }

@@ -153,7 +153,7 @@ final class JoinsAndLeaves {
         if (staying.size() <= room() || !candidates.hasHeardFromAll()) {
             return Optional.empty();
         }
-        Set<Term> owners = owners();
+        Set<Term> owners = candidates.owners();
         List<Term> workers = staying.stream()
                 .sorted(Comparator.comparing((Term term) -> !owners.contains(term))
                         .thenComparing(candidates::isOutdated))
@@ -168,7 +168,7 @@ final class JoinsAndLeaves {
      */
     private Optional<Proposal.Change> shareWithIdleWorkers() {
         List<Term> staying = candidates.staying();
-        Set<Term> owners = owners();
+        Set<Term> owners = candidates.owners();
         boolean onlyFailovers =
                 state.plan().number() == inheritedPlan || state.plan().reason().equals(Proposer.FAILOVER);
         if (!onlyFailovers
@@ -183,12 +183,7 @@ final class JoinsAndLeaves {
                 .filter(change -> change.layout().stream().anyMatch(placement -> !owners.contains(placement.owner())));
     }
 
-    private Set<Term> owners() {
-        return state.tenures().stream()
-                .filter(EpochState::isCurrent)
-                .map(EpochState::owner)
-                .collect(Collectors.toSet());
-    }
+    
 
     private Optional<Proposal.Change> growth() {
         List<Term> staying = candidates.staying();

@@ -70,8 +70,8 @@ final class Proposer {
 
     /** The layout that these workers will have, unless they or the plan change first. */
     List<Placement> foresee(List<Term> workers) {
-        List<Placement> layout = layoutFor(workers);
-        forecast = new Forecast(state.plan().number(), workers, layout);
+        List<Placement> layout = layoutOfRescale(workers);
+        forecast = layout.isEmpty() ? null : new Forecast(state.plan().number(), workers, layout);
         return layout;
     }
 
@@ -126,7 +126,13 @@ final class Proposer {
             return new Proposal.Impossible(
                     "this job uses every worker that joins; to shrink it, stop some with SIGTERM");
         }
-        return balance("rescale to " + wanted, wanted, candidates.forRescale(wanted));
+        List<Term> workers = candidates.forRescale(wanted);
+        return new Proposal.Change("rescale to " + wanted, wanted, workers, List.of(), layoutOfRescale(workers));
+    }
+
+    /** An order for the present size moves nothing, so it is safe to repeat. */
+    private List<Placement> layoutOfRescale(List<Term> workers) {
+        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers);
     }
 
     private Optional<Member> findAlive(String id) {

@@ -73,6 +73,16 @@ final class CachedPage {
                 + SharedNames.unsharedBytes(until);
     }
 
+    /** The same page for a later epoch, which has written nothing to it. */
+    CachedPage asLoaded(byte[] ownCells) {
+        CachedPage page = new CachedPage(from, until, ownCells, 0);
+        page.lastCall = lastCall;
+        page.cursor = cursor;
+        page.walked = walked;
+        page.passed = passed;
+        return page;
+    }
+
     Page toPage() {
         return new Page(from, until, cells);
     }

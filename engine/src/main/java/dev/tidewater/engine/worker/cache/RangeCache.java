@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.cache;
 
+import java.util.function.IntPredicate;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -32,6 +33,7 @@ public final class RangeCache {
     private final PageSource source;
     private final KeyTable table = new KeyTable();
     private final ReadAhead readAhead = new ReadAhead();
+    private final FrozenCaches frozenCaches = new FrozenCaches();
 
     /** By hash, the keys with writes that may no longer be in memory. A false positive costs only speed. */
     private final BitSet evictedWrites = new BitSet();
@@ -64,10 +66,9 @@ public final class RangeCache {
     public CachedKey key(int hash, byte[] bytes, int offset, int length) {
         CachedKey key = table.find(hash, bytes, offset, length);
         if (key == null) {
-            key = new CachedKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
-            table.add(key);
-            account(key.footprint());
-        } else if (key.packed != null) {
+            key = add(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+        }
+        if (key.packed != null) {
             inherit(key, new PackedKey(key.key, key.packed).unpack());
             dropPacked(key);
         }
@@ -165,6 +166,24 @@ public final class RangeCache {
         }
     }
 
+    /**
+     * From now on a key that is not in memory starts with what an earlier epoch's cache has of it. Call it for the newest first.
+     *
+     * @param isUnchanged whether that epoch closed with the state that a key with this hash had when this one began
+     */
+    public void takeUp(RangeCache frozen, IntPredicate isUnchanged) {
+        frozenCaches.add(frozen, isUnchanged);
+    }
+
+    public boolean isTakingUp() {
+        return !frozenCaches.isEmpty();
+    }
+
+    /** Takes over some keys of the {@linkplain #takeUp earlier caches} that have been closed. Returns whether to go on. */
+    public boolean drainClosedCaches(int slots) {
+        return frozenCaches.drain(slots, this);
+    }
+
     /** Says that loads will find the writes of all commits up to this one. */
     public void snapshotHolds(long commit) {
         snapshotThrough = Math.max(snapshotThrough, commit);
@@ -231,7 +250,32 @@ public final class RangeCache {
     public void close() {
         account(-usedBytes);
         closed = true;
+        frozenCaches.clear();
         memory.unregister(this);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    KeyTable table() {
+        return table;
+    }
+
+    void addIfAbsent(byte[] bytes, int hash) {
+        if (table.find(hash, bytes, 0, bytes.length) == null) {
+            add(bytes, hash);
+        }
+    }
+
+    private CachedKey add(byte[] bytes, int hash) {
+        CachedKey key = new CachedKey(bytes, hash);
+        table.add(key);
+        account(key.footprint());
+        if (isTakingUp() && !hasEvictedWrites(hash)) {
+            account(frozenCaches.fill(key));
+        }
+        return key;
     }
 
     long unflushedBytes() {

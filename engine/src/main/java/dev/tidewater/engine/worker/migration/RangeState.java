@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.keyspace.Epoch;
+import java.util.function.Function;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
@@ -28,6 +30,8 @@ public final class RangeState {
     private final RangeManifest lineage;
     private final RangeCache cache;
     private final LsmMaintenance upkeep;
+    private final Ancestry ancestry;
+    private final Homecoming homecoming;
     private final PreviousOwners sources;
     private final OnDemandFetcher firstTouch;
     private final WorkingSetCopy workingSet;
@@ -45,7 +49,9 @@ public final class RangeState {
     private boolean frozen;
     private boolean closed;
 
-    public RangeState(TermContext facilities, Checkpoint start, Grant grant, Runnable onLineageChanged) {
+    /** @param frozenCopies finds this term's closed epochs */
+    public RangeState(TermContext facilities, Checkpoint start, Grant grant, Ancestry ancestry, Function<Epoch, Optional<RangeState>> frozenCopies, Runnable onLineageChanged) {
+        this.ancestry = ancestry;
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), this::load);
@@ -67,6 +73,7 @@ public final class RangeState {
                         onLineageChanged.run();
                     }
                 });
+        this.homecoming = new Homecoming(facilities.ports(), grant, ancestry, cache, frozenCopies);
         this.sources = new PreviousOwners(facilities, grant);
         this.firstTouch = new OnDemandFetcher(facilities, sources);
         this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
@@ -85,7 +92,7 @@ public final class RangeState {
                     (spans, then) -> upkeep.foldOldestSpans(spans, kindOfFold(), then),
                     spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
         }
-        workingSet.start();
+        workingSet.start(homecoming::takesUp);
     }
 
     private Tasks.Kind kindOfFold() {
@@ -102,6 +109,10 @@ public final class RangeState {
 
     public LsmMaintenance upkeep() {
         return upkeep;
+    }
+
+    public Ancestry ancestry() {
+        return ancestry;
     }
 
     OpenFetches openFetches() {
@@ -142,6 +153,7 @@ public final class RangeState {
 
     public void update(Grant grant) {
         sources.update(grant);
+        ancestry.update(grant);
     }
 
     /** Starts whatever background work is due. */
@@ -152,6 +164,10 @@ public final class RangeState {
         }
         local = lineage.isLocal();
         landed |= local && workingSet.isDone();
+        homecoming.tick();
+        if (!cache.isTakingUp()) {
+            ancestry.forgetIfNeedless();
+        }
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
             facilities.pacer().hurry();
         }

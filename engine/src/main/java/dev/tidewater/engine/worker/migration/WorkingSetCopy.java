@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
+import java.util.function.Predicate;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
@@ -24,13 +25,14 @@ final class WorkingSetCopy {
         this.cache = cache;
     }
 
-    void start() {
+    /** @param isHere whether a source's cache is on this worker, and is taken up in place */
+    void start(Predicate<Source> isHere) {
         failed = sources.predecessors()
                         .mapToLong(source ->
                                 source.range().slice().intersect(slice).width())
                         .sum()
                 < slice.width();
-        sources.predecessors().forEach(source -> {
+        sources.predecessors().filter(isHere.negate()).forEach(source -> {
             running++;
             pull(source, 0);
         });

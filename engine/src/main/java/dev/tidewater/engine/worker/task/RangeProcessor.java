@@ -236,6 +236,7 @@ public final class RangeProcessor {
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
+            state.ancestry().onChanges(groups);
             stored.onChange(commit, before, state.lineage());
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();

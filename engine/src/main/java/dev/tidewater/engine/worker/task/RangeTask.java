@@ -1,5 +1,9 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.worker.migration.Ancestry;
+import dev.tidewater.engine.protocol.Ancestor;
+import java.util.function.Function;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -52,7 +56,7 @@ public final class RangeTask implements Participant {
     private static final int LAG_OF_A_BACKLOG = 4096;
 
     /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
-    public record Handed(Checkpoint closing, Optional<Long> fencedNanos, List<PendingOutputs> pendingOutputs) {}
+    public record Handed(Checkpoint closing, Optional<Long> fencedNanos, List<PendingOutputs> pendingOutputs, List<Ancestor> ancestors) {}
 
     private enum Phase {
         WAITING,
@@ -63,6 +67,7 @@ public final class RangeTask implements Participant {
     }
 
     private final TaskContext workshop;
+    private final Function<Epoch, Optional<RangeState>> frozenCopies;
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
@@ -75,6 +80,9 @@ public final class RangeTask implements Participant {
     /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
     private UsedTimes usedTimes = new UsedTimes(Long.MAX_VALUE);
 
+    /** For its successors, once it is closed. */
+    private List<Ancestor> ancestors = List.of();
+
     private boolean reportedLanded;
     private boolean requestsHaveEnded;
     private boolean leavesRequestsOpen;
@@ -82,7 +90,9 @@ public final class RangeTask implements Participant {
     /** What its checkpoint says of open requests, once it is released. */
     private long closingRequestMillis;
 
-    public RangeTask(TaskContext workshop, Grant grant) {
+    /** @param frozenCopies finds this term's closed epochs */
+    public RangeTask(TaskContext workshop, Grant grant, Function<Epoch, Optional<RangeState>> frozenCopies) {
+        this.frozenCopies = frozenCopies;
         this.workshop = workshop;
         this.grant = grant;
         this.turn = new TaskPriority(workshop.facilities().ports().loop().nanos());
@@ -126,10 +136,11 @@ public final class RangeTask implements Participant {
             }
             noteFences(closings, handovers);
             inheritOutputs(closings, handovers);
+            Ancestry ancestry = new Ancestry(grant, closings, epoch -> Optional.ofNullable(handovers.get(epoch)).map(Handed::ancestors).orElse(List.of()));
             begin(workshop.inputs()
                     .layout()
                     .startOf(grant.epoch(), grant.range(), closings)
-                    .withRequestMillis(0));
+                    .withRequestMillis(0), ancestry);
         }
     }
 
@@ -202,6 +213,9 @@ public final class RangeTask implements Participant {
         if (phase != Phase.CLOSED) {
             phase = Phase.CLOSED;
             log.released(grant, closing);
+            if (workshop.facilities().features().has(Feature.WRITTEN_KEYS)) {
+                ancestors = processor().state().ancestry().handOn();
+            }
         }
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
@@ -214,7 +228,7 @@ public final class RangeTask implements Participant {
                                         workshop.facilities().instance(),
                                         closing,
                                         workshop.services().fences().sinceMillis(grant.range()),
-                                        pending)));
+                                        pending, ancestors)));
     }
 
     /** The controller has no more use for it. */
@@ -353,7 +367,7 @@ public final class RangeTask implements Participant {
                 workshop.services().fences().boundMillis(range()));
     }
 
-    private void begin(Checkpoint start) {
+    private void begin(Checkpoint start, Ancestry ancestry) {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
@@ -367,7 +381,7 @@ public final class RangeTask implements Participant {
                 .joins()
                 .newProgress(input, workshop.facilities().ports().witness());
         input.start(start, newWatermarkRule());
-        RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
+        RangeState state = new RangeState(workshop.facilities(), start, grant, ancestry, frozenCopies, workshop.committer()::restateSoon);
         processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());

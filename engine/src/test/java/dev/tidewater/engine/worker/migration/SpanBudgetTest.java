@@ -111,11 +111,11 @@ class SpanBudgetTest implements Tasks, Network {
     private RangeState begin(int number, Span... spans) {
         Epoch epoch = new Epoch(number);
         Range range = Range.whole(number);
-        RangeState state = new RangeState(
+        Grant grant = new Grant(epoch, range, List.of(), -1, List.of(), List.of(), false);
+ RangeState state = new RangeState(
                 facilities,
                 Checkpoint.empty(epoch, range, 0).withLineage(List.of(), List.of(spans)),
-                new Grant(epoch, range, List.of(), -1, List.of(), List.of(), false),
-                () -> {});
+                grant, new Ancestry(grant, List.of(), _ -> List.of()), _ -> Optional.empty(), () -> {});
         loop.runFor(Duration.ofSeconds(10).toNanos());
         return state;
     }

@@ -1,0 +1,53 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Who has the bytes of a range, besides its owner. */
+final class Copies {
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+
+    Copies(ControlState state, HeartbeatTracker roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    /** The oldest comes first. It is the only one that is whole, since it would have been retired had a later one landed. */
+    List<Holding.Copy> of(EpochState current) {
+        Slice slice = current.range().slice();
+        return state.overlapping(current.range())
+                .filter(earlier -> !earlier.isCurrent() && roster.isAlive(earlier.owner()))
+                .map(earlier -> new Holding.Copy(earlier.range().slice().intersect(slice), earlier.owner()))
+                .toList();
+    }
+
+    /** The same workers in the same order, except that those with under half as many keys on their disks as the mean come last. */
+    List<Term> emptiestLast(List<Term> workers) {
+        Map<Term, Long> hashes = new HashMap<>();
+        for (Term worker : workers) {
+            hashes.put(
+                    worker,
+                    state.tenuresOf(worker)
+                            .filter(this::isWhole)
+                            .mapToLong(tenure -> tenure.range().slice().width())
+                            .sum());
+        }
+        double mean = hashes.values().stream().mapToLong(Long::longValue).average().orElse(0);
+        return workers.stream()
+                .sorted(Comparator.comparing(worker -> hashes.getOrDefault(worker, 0L) < mean / 2))
+                .toList();
+    }
+
+    private boolean isWhole(EpochState tenure) {
+        return state.overlapping(tenure.range()).findFirst().orElseThrow().epoch().equals(tenure.epoch());
+    }
+}

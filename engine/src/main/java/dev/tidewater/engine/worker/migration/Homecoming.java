@@ -1,0 +1,63 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.worker.cache.RangeCache;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Lets a new epoch take up the caches that its keys have left on this very worker, as far as its {@link Ancestry} allows. */
+final class Homecoming {
+    /** About half a millisecond of work. */
+    private static final int SLOTS_PER_STEP = 1024;
+
+    private static final Duration BETWEEN_STEPS = Duration.ofMillis(4);
+
+    private final Ports ports;
+    private final RangeCache cache;
+    private final Set<Epoch> epochs = new HashSet<>();
+    private boolean draining;
+
+    /** @param frozenCopies finds this term's closed epochs */
+    Homecoming(
+            Ports ports,
+            Grant grant,
+            Ancestry ancestry,
+            RangeCache cache,
+            Function<Epoch, Optional<RangeState>> frozenCopies) {
+        this.ports = ports;
+        this.cache = cache;
+        for (Epoch epoch : ancestry.epochs()) {
+            frozenCopies.apply(epoch).ifPresent(frozen -> {
+                epochs.add(epoch);
+                cache.takeUp(frozen.cache(), hash -> ancestry.isUnchangedSince(epoch, hash));
+                if (grant.predecessors().stream().noneMatch(last -> last.epoch().equals(epoch))) {
+                    ports.witness().saw(CoverageMark.RANGE_CAME_HOME);
+                }
+            });
+        }
+    }
+
+    /** Whether this source's cache is taken up in place, so that nothing of it need be sent. */
+    boolean takesUp(Grant.Source source) {
+        return epochs.contains(source.epoch());
+    }
+
+    void tick() {
+        if (!draining) {
+            drain();
+        }
+    }
+
+    private void drain() {
+        draining = cache.drainClosedCaches(SLOTS_PER_STEP);
+        if (draining) {
+            ports.loop().schedule(BETWEEN_STEPS, this::drain);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.keyspace.Range;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Orders that come while the last one's state is still on its way. */
+class MovingAgainTest extends StagedJob {
+    private final List<CoverageMark> seen = new ArrayList<>();
+    private boolean bulkIsLost;
+    private int fetches;
+    private Map<Range, String> atFirst = Map.of();
+
+    @BeforeEach
+    void startAndKeepMovesFromLanding() {
+        cluster.witness((_, mark) -> seen.add(mark));
+        cluster.tap((_, ports) -> NetworkTap.around(ports, this::passes));
+        startAndServeEveryKey();
+        atFirst = owners();
+        bulkIsLost = true;
+    }
+
+    @Test
+    void aGrowThatIsTakenBackLeavesEveryKeyAtHomeWithItsCache() {
+        rescale(8, 6, 7, 5);
+        fetches = 0;
+        serveEveryKey();
+
+        assertThat(owners()).isEqualTo(atFirst);
+        assertThat(fetches).isZero();
+    }
+
+    @Test
+    void aShrinkThatIsTakenBackCallsBackTheWorkersThatHaveTheBytes() {
+        rescale(2, 4, 3, 5);
+        serveEveryKey();
+
+        assertThat(owners()).isEqualTo(atFirst);
+    }
+
+    @Test
+    void theSameOrderTwiceBeginsNoEpoch() {
+        rescale(8);
+        serveEveryKey();
+
+        assertThat(order(8).movedRanges()).isZero();
+    }
+
+    @Test
+    void aRangeThatComesHomeSeesWhatWasWrittenMeanwhile() {
+        rescale(8);
+        serveEveryKey();
+        rescale(5);
+        serveEveryKey();
+
+        assertThat(seen).contains(CoverageMark.RANGE_CAME_HOME);
+    }
+
+    @Test
+    void aRangeThatComesHomeSeesWhatTheOwnerBeforeTheLastWrote() {
+        rescale(3);
+        serveEveryKey();
+        rescale(1, 5);
+        serveEveryKey();
+
+        assertThat(seen).contains(CoverageMark.RANGE_CAME_HOME);
+    }
+
+    private boolean passes(Message message) {
+        if (message instanceof Message.Call call) {
+            fetches += call.request() instanceof Request.Fetch ? 1 : 0;
+            return !bulkIsLost || !(call.request() instanceof Request.ReadWorkingSet);
+        }
+        return true;
+    }
+
+    private Map<Range, String> owners() {
+        world.timeline().runFor(Timeline.SECONDS);
+        Map<Range, String> owners = new TreeMap<>();
+        operator.status().orElseThrow().workers()
+                .forEach(worker -> worker.ranges().forEach(range -> owners.put(range.range(), worker.info().id())));
+        return owners;
+    }
+
+    private void rescale(int... sizes) {
+        for (int size : sizes) {
+            var _ = order(size);
+            world.timeline().runFor(200 * Timeline.MILLIS);
+        }
+    }
+
+    private Verdict.Planned order(int size) {
+        List<Verdict> verdicts = new ArrayList<>();
+        operator.client().command(new Command.Rescale(size), answer -> verdicts.add(((Result.Ok<Verdict>) answer).value()));
+        world.timeline().runUntil(() -> !verdicts.isEmpty(), 10 * Timeline.SECONDS);
+        return (Verdict.Planned) verdicts.getFirst();
+    }
+}
