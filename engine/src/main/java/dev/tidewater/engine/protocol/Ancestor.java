@@ -12,4 +12,6 @@ import dev.tidewater.engine.wire.Field;
  *     empty for the oldest epoch in a list, whose changes nobody asks about.
  */
 public record Ancestor(
-        @Field(1) Epoch epoch, @Field(2) Slice slice, @Field(3) byte[] written) {}
+        @Field(1) Epoch epoch,
+        @Field(2) Slice slice,
+        @Field(3) byte[] written) {}

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -37,6 +36,7 @@ import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.input.PartitionCheck;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.migration.MigrationSource;
+import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
@@ -243,7 +243,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 Optional<Long> fencedNanos = workshop.services().fences().nanosOf(handover.sinceFenceMillis());
                 handovers.put(
                         handover.closing().epoch(),
-                        new RangeTask.Handed(handover.closing(), fencedNanos, handover.pendingOutputs(), handover.ancestors()));
+                        new RangeTask.Handed(
+                                handover.closing(), fencedNanos, handover.pendingOutputs(), handover.ancestors()));
                 workshop.committer().outputs().inherited().onHandover(handover);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -354,7 +355,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             }
         }
         for (Grant grant : assignment.grants()) {
-            RangeTask range = ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant, this::frozenCopy));
+            RangeTask range =
+                    ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant, this::frozenCopy));
             range.update(grant);
             range.beginIfReady(handovers);
         }

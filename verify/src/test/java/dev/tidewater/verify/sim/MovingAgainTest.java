@@ -1,20 +1,21 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Verdict;
-import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.Request;
-import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.port.CoverageMark;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.engine.keyspace.Range;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.Map;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Orders that come while the last one's state is still on its way. */
 class MovingAgainTest extends StagedJob {
@@ -89,8 +90,12 @@ class MovingAgainTest extends StagedJob {
     private Map<Range, String> owners() {
         world.timeline().runFor(Timeline.SECONDS);
         Map<Range, String> owners = new TreeMap<>();
-        operator.status().orElseThrow().workers()
-                .forEach(worker -> worker.ranges().forEach(range -> owners.put(range.range(), worker.info().id())));
+        operator.status()
+                .orElseThrow()
+                .workers()
+                .forEach(worker -> worker.ranges()
+                        .forEach(
+                                range -> owners.put(range.range(), worker.info().id())));
         return owners;
     }
 
@@ -103,7 +108,8 @@ class MovingAgainTest extends StagedJob {
 
     private Verdict.Planned order(int size) {
         List<Verdict> verdicts = new ArrayList<>();
-        operator.client().command(new Command.Rescale(size), answer -> verdicts.add(((Result.Ok<Verdict>) answer).value()));
+        operator.client()
+                .command(new Command.Rescale(size), answer -> verdicts.add(((Result.Ok<Verdict>) answer).value()));
         world.timeline().runUntil(() -> !verdicts.isEmpty(), 10 * Timeline.SECONDS);
         return (Verdict.Planned) verdicts.getFirst();
     }

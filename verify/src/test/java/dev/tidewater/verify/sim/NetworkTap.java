@@ -18,6 +18,13 @@ final class NetworkTap {
                     return isLost ? null : method.invoke(ports.network(), arguments);
                 });
         return new Ports(
-                ports.loop(), ports.log(), network, ports.tasks(), ports.disk(), ports.store(), ports.random(), ports.witness());
+                ports.loop(),
+                ports.log(),
+                network,
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
     }
 }

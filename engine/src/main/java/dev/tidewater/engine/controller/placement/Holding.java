@@ -1,8 +1,8 @@
 package dev.tidewater.engine.controller.placement;
 
-import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.List;
 import java.util.Optional;

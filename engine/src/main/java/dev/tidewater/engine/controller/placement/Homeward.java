@@ -1,16 +1,16 @@
 package dev.tidewater.engine.controller.placement;
 
-import java.util.function.Function;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Plans from where the bytes are, which in the middle of a move is not who owns them.
@@ -64,7 +64,10 @@ final class Homeward {
             List<Holding.Copy> copies = holding.copies().stream()
                     .filter(copy -> homes.apply(owner).contains(copy.holder()))
                     .toList();
-            layout.addAll(copies.isEmpty() ? List.of(new Placement(holding.range(), owner)) : pieces(holding.range(), owner, copies));
+            layout.addAll(
+                    copies.isEmpty()
+                            ? List.of(new Placement(holding.range(), owner))
+                            : pieces(holding.range(), owner, copies));
         }
         return Ranges.joinNeighbours(layout);
     }
@@ -72,7 +75,9 @@ final class Homeward {
     private static List<Placement> pieces(Range range, Term owner, List<Holding.Copy> copies) {
         int[] bounds = IntStream.concat(
                         IntStream.of(range.slice().from(), range.slice().until()),
-                        copies.stream().flatMapToInt(copy -> IntStream.of(copy.slice().from(), copy.slice().until())))
+                        copies.stream()
+                                .flatMapToInt(copy -> IntStream.of(
+                                        copy.slice().from(), copy.slice().until())))
                 .distinct()
                 .sorted()
                 .toArray();

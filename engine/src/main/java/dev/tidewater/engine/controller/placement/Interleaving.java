@@ -38,8 +38,7 @@ public final class Interleaving {
     /** Returns what the planner makes of the holdings, sorted by range. For a job of one stage this changes nothing. */
     public List<Placement> plan(List<Holding> holdings, Function<List<Holding>, List<Placement>> planner) {
         List<Holding> inTurns = holdings.stream()
-                .map(each ->
-                        each.renumbered(renumber(each.range(), turnsByPartition)))
+                .map(each -> each.renumbered(renumber(each.range(), turnsByPartition)))
                 .toList();
         return planner.apply(inTurns).stream()
                 .map(each -> new Placement(renumber(each.range(), partitionsByTurn), each.owner()))

@@ -53,8 +53,7 @@ public final class StageBalancer {
     private static List<Holding> stageOf(List<Holding> holdings, StageIds stage) {
         return holdings.stream()
                 .filter(each -> stage.indexOf(each.range().partition()) >= 0)
-                .map(each ->
-                        each.renumbered(renumber(each.range(), stage::indexOf)))
+                .map(each -> each.renumbered(renumber(each.range(), stage::indexOf)))
                 .toList();
     }
 

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.controller.planning;
 
-import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Term;

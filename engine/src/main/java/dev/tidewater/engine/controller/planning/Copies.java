@@ -41,13 +41,18 @@ final class Copies {
                             .mapToLong(tenure -> tenure.range().slice().width())
                             .sum());
         }
-        double mean = hashes.values().stream().mapToLong(Long::longValue).average().orElse(0);
+        double mean =
+                hashes.values().stream().mapToLong(Long::longValue).average().orElse(0);
         return workers.stream()
                 .sorted(Comparator.comparing(worker -> hashes.getOrDefault(worker, 0L) < mean / 2))
                 .toList();
     }
 
     private boolean isWhole(EpochState tenure) {
-        return state.overlapping(tenure.range()).findFirst().orElseThrow().epoch().equals(tenure.epoch());
+        return state.overlapping(tenure.range())
+                .findFirst()
+                .orElseThrow()
+                .epoch()
+                .equals(tenure.epoch());
     }
 }

@@ -2,7 +2,6 @@ package dev.tidewater.engine.controller.planning;
 
 import dev.tidewater.engine.controller.autoscale.Debouncer;
 import dev.tidewater.engine.controller.log.ControlState;
-import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.Admissions;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -182,8 +180,6 @@ final class JoinsAndLeaves {
         return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), staying))
                 .filter(change -> change.layout().stream().anyMatch(placement -> !owners.contains(placement.owner())));
     }
-
-    
 
     private Optional<Proposal.Change> growth() {
         List<Term> staying = candidates.staying();

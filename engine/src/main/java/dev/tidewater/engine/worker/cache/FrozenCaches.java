@@ -51,23 +51,22 @@ final class FrozenCaches {
 
     /** Has the heir look up the keys in some slots of a closed cache. Returns whether there was such a cache. */
     boolean drain(int slots, RangeCache heir) {
-        for (Frozen frozen : caches) {
-            if (frozen.cache.isClosed()) {
-                KeyTable table = frozen.cache.table();
-                int end = Math.min(table.capacity(), frozen.nextSlot + slots);
-                while (frozen.nextSlot < end) {
-                    CachedKey old = table.at(frozen.nextSlot++);
-                    if (old != null && frozen.isUnchanged.test(old.hash)) {
-                        heir.addIfAbsent(old.key, old.hash);
-                    }
-                }
-                if (end == table.capacity()) {
-                    caches.remove(frozen);
-                }
-                return true;
+        Frozen frozen = caches.stream().filter(it -> it.cache.isClosed()).findFirst().orElse(null);
+        if (frozen == null) {
+            return false;
+        }
+        KeyTable table = frozen.cache.table();
+        int end = Math.min(table.capacity(), frozen.nextSlot + slots);
+        while (frozen.nextSlot < end) {
+            CachedKey old = table.at(frozen.nextSlot++);
+            if (old != null && frozen.isUnchanged.test(old.hash)) {
+                heir.addIfAbsent(old.key, old.hash);
             }
         }
-        return false;
+        if (end == table.capacity()) {
+            caches.remove(frozen);
+        }
+        return true;
     }
 
     /** @param moves whether the old key may lose its pages. Cells are overwritten in place, so two keys can never share them. */

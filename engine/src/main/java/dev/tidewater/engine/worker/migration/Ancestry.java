@@ -47,7 +47,9 @@ public final class Ancestry {
             for (Ancestor ancestor : ancestors) {
                 if (ancestor.slice().overlaps(shared)) {
                     links.add(new Link(
-                            ancestor.epoch(), ancestor.slice().intersect(shared), KeyHashes.decode(ancestor.written())));
+                            ancestor.epoch(),
+                            ancestor.slice().intersect(shared),
+                            KeyHashes.decode(ancestor.written())));
                 }
             }
         }
@@ -94,7 +96,8 @@ public final class Ancestry {
         while (cursor.next()) {
             written.add(cursor.hash());
         }
-        int inherited = links.stream().mapToInt(link -> link.written().roughSize()).sum();
+        int inherited =
+                links.stream().mapToInt(link -> link.written().roughSize()).sum();
         if (inherited + written.roughSize() > MAX_HASHES) {
             written = null;
         }
@@ -106,7 +109,8 @@ public final class Ancestry {
             return List.of();
         }
         return Stream.concat(Stream.of(new Link(grant.epoch(), grant.range().slice(), written)), links.stream())
-                .map(link -> new Ancestor(link.epoch(), link.slice(), link.written().encode()))
+                .map(link ->
+                        new Ancestor(link.epoch(), link.slice(), link.written().encode()))
                 .toList();
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.keyspace.Epoch;
-import java.util.function.Function;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's state from the moment that it begins, before any of it has arrived. */
@@ -50,7 +50,13 @@ public final class RangeState {
     private boolean closed;
 
     /** @param frozenCopies finds this term's closed epochs */
-    public RangeState(TermContext facilities, Checkpoint start, Grant grant, Ancestry ancestry, Function<Epoch, Optional<RangeState>> frozenCopies, Runnable onLineageChanged) {
+    public RangeState(
+            TermContext facilities,
+            Checkpoint start,
+            Grant grant,
+            Ancestry ancestry,
+            Function<Epoch, Optional<RangeState>> frozenCopies,
+            Runnable onLineageChanged) {
         this.ancestry = ancestry;
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.worker.migration;
 
-import java.util.function.Predicate;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import java.util.function.Predicate;
 
 /** Brings what the old owners had in memory, which ends most misses long before the runs land. It is only a help. */
 final class WorkingSetCopy {

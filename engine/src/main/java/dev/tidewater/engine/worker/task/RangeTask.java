@@ -1,9 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.worker.migration.Ancestry;
-import dev.tidewater.engine.protocol.Ancestor;
-import java.util.function.Function;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -12,7 +8,9 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
@@ -33,11 +31,13 @@ import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.migration.Ancestry;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,11 @@ public final class RangeTask implements Participant {
     private static final int LAG_OF_A_BACKLOG = 4096;
 
     /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
-    public record Handed(Checkpoint closing, Optional<Long> fencedNanos, List<PendingOutputs> pendingOutputs, List<Ancestor> ancestors) {}
+    public record Handed(
+            Checkpoint closing,
+            Optional<Long> fencedNanos,
+            List<PendingOutputs> pendingOutputs,
+            List<Ancestor> ancestors) {}
 
     private enum Phase {
         WAITING,
@@ -136,11 +140,18 @@ public final class RangeTask implements Participant {
             }
             noteFences(closings, handovers);
             inheritOutputs(closings, handovers);
-            Ancestry ancestry = new Ancestry(grant, closings, epoch -> Optional.ofNullable(handovers.get(epoch)).map(Handed::ancestors).orElse(List.of()));
-            begin(workshop.inputs()
-                    .layout()
-                    .startOf(grant.epoch(), grant.range(), closings)
-                    .withRequestMillis(0), ancestry);
+            Ancestry ancestry = new Ancestry(
+                    grant,
+                    closings,
+                    epoch -> Optional.ofNullable(handovers.get(epoch))
+                            .map(Handed::ancestors)
+                            .orElse(List.of()));
+            begin(
+                    workshop.inputs()
+                            .layout()
+                            .startOf(grant.epoch(), grant.range(), closings)
+                            .withRequestMillis(0),
+                    ancestry);
         }
     }
 
@@ -228,7 +239,8 @@ public final class RangeTask implements Participant {
                                         workshop.facilities().instance(),
                                         closing,
                                         workshop.services().fences().sinceMillis(grant.range()),
-                                        pending, ancestors)));
+                                        pending,
+                                        ancestors)));
     }
 
     /** The controller has no more use for it. */
@@ -381,7 +393,8 @@ public final class RangeTask implements Participant {
                 .joins()
                 .newProgress(input, workshop.facilities().ports().witness());
         input.start(start, newWatermarkRule());
-        RangeState state = new RangeState(workshop.facilities(), start, grant, ancestry, frozenCopies, workshop.committer()::restateSoon);
+        RangeState state = new RangeState(
+                workshop.facilities(), start, grant, ancestry, frozenCopies, workshop.committer()::restateSoon);
         processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());

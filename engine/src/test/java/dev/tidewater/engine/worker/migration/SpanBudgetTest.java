@@ -112,10 +112,13 @@ class SpanBudgetTest implements Tasks, Network {
         Epoch epoch = new Epoch(number);
         Range range = Range.whole(number);
         Grant grant = new Grant(epoch, range, List.of(), -1, List.of(), List.of(), false);
- RangeState state = new RangeState(
+        RangeState state = new RangeState(
                 facilities,
                 Checkpoint.empty(epoch, range, 0).withLineage(List.of(), List.of(spans)),
-                grant, new Ancestry(grant, List.of(), _ -> List.of()), _ -> Optional.empty(), () -> {});
+                grant,
+                new Ancestry(grant, List.of(), _ -> List.of()),
+                _ -> Optional.empty(),
+                () -> {});
         loop.runFor(Duration.ofSeconds(10).toNanos());
         return state;
     }
