@@ -20,6 +20,8 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PartitionSet;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,8 +36,8 @@ import java.util.stream.Collectors;
 
 /**
  * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. A tail
- * is lost only with a leader, so it asks nothing unless there was an election after the last commit. It then asks every output how far
- * the term's producer got, and waits for all of them, unless an operator ends that.
+ * is lost only with a leader, so it asks nothing unless there was an election after the last commit. It then asks every partition in the term's
+ * scope how far its producer got, and waits for all of them, unless an operator ends that.
  *
  * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
  * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
@@ -112,6 +114,8 @@ final class TailCheck {
     void start(int elections, boolean isWorkerGone, LastBatches.Fences fences) {
         ControlState state = context.state();
         afterAnElection = elections != 0;
+        PartitionSet scope = state.outputs().scopes().of(admission.term(), state.layout());
+        unanswered.keySet().removeIf(partition -> !scope.contains(partition));
         if (state.tails().isAccepted(admission.term())
                 || state.tails().awaitsAcceptance(admission.term())
                 || state.tenuresOf(admission.term()).allMatch(EpochState::isClosed)) {
@@ -161,15 +165,28 @@ final class TailCheck {
         lastBatches.ifPresent(wait -> wait.onDisconnect(peer));
     }
 
-    /** What holds up the failover, other than an output that does not answer. */
-    Optional<String> describeWait() {
+    /** How it holds up the failover, if it does. */
+    Optional<Problem> problem() {
+        Partition journal = context.journal(admission.journal());
+        return lastBatches
+                .flatMap(LastBatches::problem)
+                .or(() -> describeWait(journal)
+                        .map(why -> KafkaProblem.JOURNAL_TAIL_UNCHECKED
+                                .of(journal, why)
+                                .withRemedy(Problem.ACCEPT_LOSS)));
+    }
+
+    private Optional<String> describeWait(Partition journal) {
         if (awaitsRoom()) {
             return Optional.of(
                     "has no room to watch more outputs for the late results of failed workers. It goes on by itself"
                             + " once those of earlier failovers are too old to arrive. To risk repeated results that are not"
                             + " reported instead, run 'tidewater accept-loss'");
         }
-        return lastBatches.flatMap(LastBatches::problem);
+        return findAwaited()
+                .map(output -> "waits for " + output + " to tell whether " + journal
+                        + " lost commits when its leader changed. It goes on by itself once the outputs answer."
+                        + " To risk repeated results instead, run 'tidewater accept-loss'");
     }
 
     private void fenceIfDue() {
