@@ -33,6 +33,9 @@ final class Autoscaler {
     /** With more than this many seconds of input waiting everywhere, rates show how fast workers are and not where load is. */
     private static final int SECONDS_OF_A_BACKLOG = 2;
 
+    /** If more of the workers than this cannot commit, the trouble is not one partition's. */
+    private static final double SHARE_OF_A_BROKER = 0.1;
+
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker roster;
@@ -171,6 +174,9 @@ final class Autoscaler {
 
     /** Spares that are still cold are left for later. A shrink releases first those that cannot commit, rather than give them more. */
     private void resize(String cause, int wanted) {
+        if (wanted > candidates.wanted() && isABrokerSick()) {
+            return;
+        }
         long sizedMillis = state.plan().sizedMillis();
         plans.enactWhenIntroduced(() -> {
             List<Term> workers = Stream.of(
@@ -196,6 +202,12 @@ final class Autoscaler {
         return areMost(this::cannotCommit)
                 || (!state.layout().has(Feature.INHERITED_OUTPUTS)
                         && candidates.active().stream().anyMatch(this::waitsForKafka));
+    }
+
+    /** As large a share of the spares then have their journals on it. They commit nothing, so they do not know, and their ranges would stop. */
+    private boolean isABrokerSick() {
+        List<Term> active = candidates.active();
+        return active.stream().filter(this::cannotCommit).count() > SHARE_OF_A_BROKER * active.size();
     }
 
     private boolean areMost(Predicate<Term> stuck) {
