@@ -23,7 +23,7 @@ final class FrozenCaches {
         }
     }
 
-    /** Newest first. */
+    
     private final List<Frozen> caches = new ArrayList<>();
 
     void add(RangeCache cache, IntPredicate isUnchanged) {

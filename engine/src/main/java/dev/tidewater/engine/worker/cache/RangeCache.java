@@ -167,7 +167,7 @@ public final class RangeCache {
     }
 
     /**
-     * From now on a key that is not in memory starts with what an earlier epoch's cache has of it. Call it for the newest first.
+     * From now on a key that is not in memory starts with what an earlier epoch's cache has of it. 
      *
      * @param isUnchanged whether that epoch closed with the state that a key with this hash had when this one began
      */

@@ -30,30 +30,40 @@ public final class Ancestry {
     /** Newest first. */
     private final List<Link> links = new ArrayList<>();
 
+    /** The links to predecessors whose notes it lacks. */
+    private final List<Link> unheard = new ArrayList<>();
+
     private Grant grant;
 
     /** The keys that this epoch has changed. Null once it has stopped noting them. */
     private @Nullable KeyHashes written = new KeyHashes();
 
-    /** @param handed what a predecessor's handover listed; nothing if none has come */
-    public Ancestry(Grant grant, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed) {
+    /** At first it knows only of its predecessors. */
+    Ancestry(Grant grant, List<Checkpoint> closings) {
         this.grant = grant;
         for (Checkpoint closing : closings) {
-            Slice shared = closing.range().slice().intersect(grant.range().slice());
-            List<Ancestor> ancestors = handed.apply(closing.epoch());
-            if (ancestors.isEmpty()) {
-                links.add(new Link(closing.epoch(), shared, new KeyHashes()));
-            }
-            for (Ancestor ancestor : ancestors) {
-                if (ancestor.slice().overlaps(shared)) {
-                    links.add(new Link(
-                            ancestor.epoch(),
-                            ancestor.slice().intersect(shared),
-                            KeyHashes.decode(ancestor.written())));
-                }
-            }
+            links.add(new Link(closing.epoch(), closing.range().slice().intersect(grant.range().slice()), new KeyHashes()));
+        }
+        unheard.addAll(links);
+    }
+
+    /**
+     * Takes the notes in its predecessors' handovers, which may come after the controller has let it begin. Returns whether any were new.
+     *
+     * @param handed gives nothing for an epoch whose handover has not come
+     */
+    boolean learn(Function<Epoch, List<Ancestor>> handed) {
+        List<Link> heard = unheard.stream().filter(link -> !handed.apply(link.epoch()).isEmpty()).toList();
+        unheard.removeAll(heard);
+        links.removeAll(heard);
+        for (Link predecessor : heard) {
+            handed.apply(predecessor.epoch()).stream()
+                    .filter(ancestor -> ancestor.slice().overlaps(predecessor.slice()))
+                    .map(ancestor -> new Link(ancestor.epoch(), ancestor.slice().intersect(predecessor.slice()), KeyHashes.decode(ancestor.written())))
+                    .forEach(links::add);
         }
         links.sort(Comparator.comparing(Link::epoch).reversed());
+        return !heard.isEmpty();
     }
 
     /** Whether an earlier epoch closed with the very state of a key that this one began with. */
@@ -83,6 +93,7 @@ public final class Ancestry {
     void forgetIfNeedless() {
         if (grant.sources().isEmpty()) {
             links.clear();
+ unheard.clear();
             written = null;
         }
     }

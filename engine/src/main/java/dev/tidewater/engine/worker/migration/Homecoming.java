@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.protocol.Ancestor;
+import java.util.List;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Ports;
@@ -19,27 +21,29 @@ final class Homecoming {
     private static final Duration BETWEEN_STEPS = Duration.ofMillis(4);
 
     private final Ports ports;
+    private final Ancestry ancestry;
     private final RangeCache cache;
+    private final Function<Epoch, Optional<RangeState>> frozenCopies;
     private final Set<Epoch> epochs = new HashSet<>();
     private boolean draining;
 
     /** @param frozenCopies finds this term's closed epochs */
-    Homecoming(
-            Ports ports,
-            Grant grant,
-            Ancestry ancestry,
-            RangeCache cache,
-            Function<Epoch, Optional<RangeState>> frozenCopies) {
+    Homecoming(Ports ports, Ancestry ancestry, RangeCache cache, Function<Epoch, Optional<RangeState>> frozenCopies) {
         this.ports = ports;
+        this.ancestry = ancestry;
         this.cache = cache;
-        for (Epoch epoch : ancestry.epochs()) {
-            frozenCopies.apply(epoch).ifPresent(frozen -> {
-                epochs.add(epoch);
-                cache.takeUp(frozen.cache(), hash -> ancestry.isUnchangedSince(epoch, hash));
-                if (grant.predecessors().stream().noneMatch(last -> last.epoch().equals(epoch))) {
-                    ports.witness().saw(CoverageMark.RANGE_CAME_HOME);
-                }
-            });
+        this.frozenCopies = frozenCopies;
+        takeUpCaches();
+    }
+
+    /** @see Ancestry#learn */
+    void onHandovers(Function<Epoch, List<Ancestor>> handed) {
+        int before = epochs.size();
+        if (ancestry.learn(handed)) {
+            takeUpCaches();
+        }
+        if (epochs.size() > before) {
+            ports.witness().saw(CoverageMark.RANGE_CAME_HOME);
         }
     }
 
@@ -51,6 +55,15 @@ final class Homecoming {
     void tick() {
         if (!draining) {
             drain();
+        }
+    }
+
+    private void takeUpCaches() {
+        for (Epoch epoch : ancestry.epochs()) {
+            Optional<RangeState> frozen = frozenCopies.apply(epoch);
+            if (frozen.isPresent() && epochs.add(epoch)) {
+                cache.takeUp(frozen.get().cache(), hash -> ancestry.isUnchangedSince(epoch, hash));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -53,11 +54,10 @@ public final class RangeState {
     public RangeState(
             TermContext facilities,
             Checkpoint start,
-            Grant grant,
-            Ancestry ancestry,
+            Grant grant, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed,
             Function<Epoch, Optional<RangeState>> frozenCopies,
             Runnable onLineageChanged) {
-        this.ancestry = ancestry;
+        this.ancestry = new Ancestry(grant, closings);
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), this::load);
@@ -79,7 +79,7 @@ public final class RangeState {
                         onLineageChanged.run();
                     }
                 });
-        this.homecoming = new Homecoming(facilities.ports(), grant, ancestry, cache, frozenCopies);
+        this.homecoming = new Homecoming(facilities.ports(), ancestry, cache, frozenCopies);
         this.sources = new PreviousOwners(facilities, grant);
         this.firstTouch = new OnDemandFetcher(facilities, sources);
         this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
@@ -98,7 +98,8 @@ public final class RangeState {
                     (spans, then) -> upkeep.foldOldestSpans(spans, kindOfFold(), then),
                     spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
         }
-        workingSet.start(homecoming::takesUp);
+        homecoming.onHandovers(handed);
+ workingSet.start(homecoming::takesUp);
     }
 
     private Tasks.Kind kindOfFold() {
@@ -160,6 +161,11 @@ public final class RangeState {
     public void update(Grant grant) {
         sources.update(grant);
         ancestry.update(grant);
+    }
+
+    /** @param handed gives the ancestors that an epoch's handover listed, or none */
+    public void onHandovers(Function<Epoch, List<Ancestor>> handed) {
+        homecoming.onHandovers(handed);
     }
 
     /** Starts whatever background work is due. */

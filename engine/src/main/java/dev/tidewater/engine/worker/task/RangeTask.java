@@ -124,7 +124,9 @@ public final class RangeTask implements Participant {
     }
 
     public void beginIfReady(Map<Epoch, Handed> handovers) {
+        Function<Epoch, List<Ancestor>> handed = epoch -> Optional.ofNullable(handovers.get(epoch)).map(Handed::ancestors).orElse(List.of());
         if (phase != Phase.WAITING) {
+            processor().state().onHandovers(handed);
             return;
         }
         List<Checkpoint> closings = grant.predecessors().stream()
@@ -140,18 +142,11 @@ public final class RangeTask implements Participant {
             }
             noteFences(closings, handovers);
             inheritOutputs(closings, handovers);
-            Ancestry ancestry = new Ancestry(
-                    grant,
-                    closings,
-                    epoch -> Optional.ofNullable(handovers.get(epoch))
-                            .map(Handed::ancestors)
-                            .orElse(List.of()));
             begin(
                     workshop.inputs()
                             .layout()
                             .startOf(grant.epoch(), grant.range(), closings)
-                            .withRequestMillis(0),
-                    ancestry);
+                            .withRequestMillis(0), closings, handed);
         }
     }
 
@@ -379,7 +374,7 @@ public final class RangeTask implements Participant {
                 workshop.services().fences().boundMillis(range()));
     }
 
-    private void begin(Checkpoint start, Ancestry ancestry) {
+    private void begin(Checkpoint start, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed) {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
@@ -394,7 +389,7 @@ public final class RangeTask implements Participant {
                 .newProgress(input, workshop.facilities().ports().witness());
         input.start(start, newWatermarkRule());
         RangeState state = new RangeState(
-                workshop.facilities(), start, grant, ancestry, frozenCopies, workshop.committer()::restateSoon);
+                workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
         processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());

@@ -116,7 +116,7 @@ class SpanBudgetTest implements Tasks, Network {
                 facilities,
                 Checkpoint.empty(epoch, range, 0).withLineage(List.of(), List.of(spans)),
                 grant,
-                new Ancestry(grant, List.of(), _ -> List.of()),
+                List.of(), _ -> List.of(),
                 _ -> Optional.empty(),
                 () -> {});
         loop.runFor(Duration.ofSeconds(10).toNanos());
