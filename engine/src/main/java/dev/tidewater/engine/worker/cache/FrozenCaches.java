@@ -23,7 +23,6 @@ final class FrozenCaches {
         }
     }
 
-    
     private final List<Frozen> caches = new ArrayList<>();
 
     void add(RangeCache cache, IntPredicate isUnchanged) {
@@ -51,7 +50,8 @@ final class FrozenCaches {
 
     /** Has the heir look up the keys in some slots of a closed cache. Returns whether there was such a cache. */
     boolean drain(int slots, RangeCache heir) {
-        Frozen frozen = caches.stream().filter(it -> it.cache.isClosed()).findFirst().orElse(null);
+        Frozen frozen =
+                caches.stream().filter(it -> it.cache.isClosed()).findFirst().orElse(null);
         if (frozen == null) {
             return false;
         }

@@ -42,7 +42,10 @@ public final class Ancestry {
     Ancestry(Grant grant, List<Checkpoint> closings) {
         this.grant = grant;
         for (Checkpoint closing : closings) {
-            links.add(new Link(closing.epoch(), closing.range().slice().intersect(grant.range().slice()), new KeyHashes()));
+            links.add(new Link(
+                    closing.epoch(),
+                    closing.range().slice().intersect(grant.range().slice()),
+                    new KeyHashes()));
         }
         unheard.addAll(links);
     }
@@ -53,13 +56,18 @@ public final class Ancestry {
      * @param handed gives nothing for an epoch whose handover has not come
      */
     boolean learn(Function<Epoch, List<Ancestor>> handed) {
-        List<Link> heard = unheard.stream().filter(link -> !handed.apply(link.epoch()).isEmpty()).toList();
+        List<Link> heard = unheard.stream()
+                .filter(link -> !handed.apply(link.epoch()).isEmpty())
+                .toList();
         unheard.removeAll(heard);
         links.removeAll(heard);
         for (Link predecessor : heard) {
             handed.apply(predecessor.epoch()).stream()
                     .filter(ancestor -> ancestor.slice().overlaps(predecessor.slice()))
-                    .map(ancestor -> new Link(ancestor.epoch(), ancestor.slice().intersect(predecessor.slice()), KeyHashes.decode(ancestor.written())))
+                    .map(ancestor -> new Link(
+                            ancestor.epoch(),
+                            ancestor.slice().intersect(predecessor.slice()),
+                            KeyHashes.decode(ancestor.written())))
                     .forEach(links::add);
         }
         links.sort(Comparator.comparing(Link::epoch).reversed());
@@ -93,7 +101,7 @@ public final class Ancestry {
     void forgetIfNeedless() {
         if (grant.sources().isEmpty()) {
             links.clear();
- unheard.clear();
+            unheard.clear();
             written = null;
         }
     }

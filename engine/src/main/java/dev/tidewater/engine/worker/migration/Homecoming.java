@@ -1,14 +1,14 @@
 package dev.tidewater.engine.worker.migration;
 
-import dev.tidewater.engine.protocol.Ancestor;
-import java.util.List;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.migration;
 
-import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.storage.cell.Page;
@@ -54,7 +54,9 @@ public final class RangeState {
     public RangeState(
             TermContext facilities,
             Checkpoint start,
-            Grant grant, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed,
+            Grant grant,
+            List<Checkpoint> closings,
+            Function<Epoch, List<Ancestor>> handed,
             Function<Epoch, Optional<RangeState>> frozenCopies,
             Runnable onLineageChanged) {
         this.ancestry = new Ancestry(grant, closings);
@@ -99,7 +101,7 @@ public final class RangeState {
                     spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
         }
         homecoming.onHandovers(handed);
- workingSet.start(homecoming::takesUp);
+        workingSet.start(homecoming::takesUp);
     }
 
     private Tasks.Kind kindOfFold() {

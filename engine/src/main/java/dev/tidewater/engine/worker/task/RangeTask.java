@@ -31,7 +31,6 @@ import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.InputProgress;
-import dev.tidewater.engine.worker.migration.Ancestry;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.List;
 import java.util.Map;
@@ -124,7 +123,8 @@ public final class RangeTask implements Participant {
     }
 
     public void beginIfReady(Map<Epoch, Handed> handovers) {
-        Function<Epoch, List<Ancestor>> handed = epoch -> Optional.ofNullable(handovers.get(epoch)).map(Handed::ancestors).orElse(List.of());
+        Function<Epoch, List<Ancestor>> handed = epoch ->
+                Optional.ofNullable(handovers.get(epoch)).map(Handed::ancestors).orElse(List.of());
         if (phase != Phase.WAITING) {
             processor().state().onHandovers(handed);
             return;
@@ -146,7 +146,9 @@ public final class RangeTask implements Participant {
                     workshop.inputs()
                             .layout()
                             .startOf(grant.epoch(), grant.range(), closings)
-                            .withRequestMillis(0), closings, handed);
+                            .withRequestMillis(0),
+                    closings,
+                    handed);
         }
     }
 
