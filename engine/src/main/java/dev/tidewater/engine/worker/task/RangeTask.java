@@ -8,7 +8,9 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +55,11 @@ public final class RangeTask implements Participant {
     private static final int LAG_OF_A_BACKLOG = 4096;
 
     /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
-    public record Handed(Checkpoint closing, Optional<Long> fencedNanos, List<PendingOutputs> pendingOutputs) {}
+    public record Handed(
+            Checkpoint closing,
+            Optional<Long> fencedNanos,
+            List<PendingOutputs> pendingOutputs,
+            List<Ancestor> ancestors) {}
 
     private enum Phase {
         WAITING,
@@ -63,6 +70,7 @@ public final class RangeTask implements Participant {
     }
 
     private final TaskContext workshop;
+    private final Function<Epoch, Optional<RangeState>> frozenCopies;
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
@@ -75,6 +83,9 @@ public final class RangeTask implements Participant {
     /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
     private UsedTimes usedTimes = new UsedTimes(Long.MAX_VALUE);
 
+    /** For its successors, once it is closed. */
+    private List<Ancestor> ancestors = List.of();
+
     private boolean reportedLanded;
     private boolean requestsHaveEnded;
     private boolean leavesRequestsOpen;
@@ -82,7 +93,9 @@ public final class RangeTask implements Participant {
     /** What its checkpoint says of open requests, once it is released. */
     private long closingRequestMillis;
 
-    public RangeTask(TaskContext workshop, Grant grant) {
+    /** @param frozenCopies finds this term's closed epochs */
+    public RangeTask(TaskContext workshop, Grant grant, Function<Epoch, Optional<RangeState>> frozenCopies) {
+        this.frozenCopies = frozenCopies;
         this.workshop = workshop;
         this.grant = grant;
         this.turn = new TaskPriority(workshop.facilities().ports().loop().nanos());
@@ -110,7 +123,10 @@ public final class RangeTask implements Participant {
     }
 
     public void beginIfReady(Map<Epoch, Handed> handovers) {
+        Function<Epoch, List<Ancestor>> handed = epoch ->
+                Optional.ofNullable(handovers.get(epoch)).map(Handed::ancestors).orElse(List.of());
         if (phase != Phase.WAITING) {
+            processor().state().onHandovers(handed);
             return;
         }
         List<Checkpoint> closings = grant.predecessors().stream()
@@ -126,10 +142,13 @@ public final class RangeTask implements Participant {
             }
             noteFences(closings, handovers);
             inheritOutputs(closings, handovers);
-            begin(workshop.inputs()
-                    .layout()
-                    .startOf(grant.epoch(), grant.range(), closings)
-                    .withRequestMillis(0));
+            begin(
+                    workshop.inputs()
+                            .layout()
+                            .startOf(grant.epoch(), grant.range(), closings)
+                            .withRequestMillis(0),
+                    closings,
+                    handed);
         }
     }
 
@@ -202,6 +221,9 @@ public final class RangeTask implements Participant {
         if (phase != Phase.CLOSED) {
             phase = Phase.CLOSED;
             log.released(grant, closing);
+            if (workshop.facilities().features().has(Feature.WRITTEN_KEYS)) {
+                ancestors = processor().state().ancestry().handOn();
+            }
         }
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
@@ -214,7 +236,8 @@ public final class RangeTask implements Participant {
                                         workshop.facilities().instance(),
                                         closing,
                                         workshop.services().fences().sinceMillis(grant.range()),
-                                        pending)));
+                                        pending,
+                                        ancestors)));
     }
 
     /** The controller has no more use for it. */
@@ -353,7 +376,7 @@ public final class RangeTask implements Participant {
                 workshop.services().fences().boundMillis(range()));
     }
 
-    private void begin(Checkpoint start) {
+    private void begin(Checkpoint start, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed) {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
@@ -367,7 +390,8 @@ public final class RangeTask implements Participant {
                 .joins()
                 .newProgress(input, workshop.facilities().ports().witness());
         input.start(start, newWatermarkRule());
-        RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
+        RangeState state = new RangeState(
+                workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
         processor = new RangeProcessor(workshop, start, input, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
