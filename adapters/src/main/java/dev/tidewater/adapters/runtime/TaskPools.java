@@ -26,6 +26,9 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private static final int REMOTE_READERS =
             Math.min(256, 32 * Runtime.getRuntime().availableProcessors());
 
+    /** Two even on one core, since a merge spends most of its time in a paced upload. */
+    private static final int LONG_MERGERS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+
     private final Executor loop;
     private final ExecutorService localReads;
     private final ExecutorService remoteReads;
@@ -53,7 +56,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
-        this.longMerges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "long-merge-")));
+        this.longMerges = new GrowingPool(LONG_MERGERS, LowPriority.of(threads(threadPrefix + "long-merge-")));
     }
 
     @Override

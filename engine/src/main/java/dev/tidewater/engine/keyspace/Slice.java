@@ -1,6 +1,7 @@
 package dev.tidewater.engine.keyspace;
 
 import dev.tidewater.engine.wire.Field;
+import java.util.List;
 
 /** The key hashes from one up to but not including another. Never empty. */
 public record Slice(@Field(1) int from, @Field(2) int until) {
@@ -36,6 +37,15 @@ public record Slice(@Field(1) int from, @Field(2) int until) {
     /** The narrowest slice that covers both. */
     public Slice hull(Slice other) {
         return new Slice(Math.min(from, other.from), Math.max(until, other.until));
+    }
+
+    /**
+     * Its two parts on either side of the hash within it that is a multiple of the highest power of two. Slices that are cut in this
+     * way again and again come to have the same bounds, wherever they began. It must be wider than one hash.
+     */
+    public List<Slice> cutOnGrid() {
+        int bound = (until - 1) & -Integer.highestOneBit(from ^ (until - 1));
+        return List.of(new Slice(from, bound), new Slice(bound, until));
     }
 
     @Override

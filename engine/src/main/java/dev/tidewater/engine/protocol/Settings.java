@@ -70,6 +70,11 @@ public record Settings(
         return Math.clamp(cacheBytes / 2, 32L << 20, 256L << 20);
     }
 
+    /** The size at which compaction aims for its largest files: 128 MiB by default. */
+    public long sstFileBytes() {
+        return 4 * snapshotJournalBytes;
+    }
+
     /** How often a node looks for background work that has fallen due. */
     public Duration tickInterval() {
         return failureTimeout.dividedBy(30);

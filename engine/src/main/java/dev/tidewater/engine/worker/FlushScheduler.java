@@ -39,8 +39,8 @@ final class FlushScheduler {
         recentBytes =
                 open.stream().mapToLong(state -> state.lineage().recentBytes()).sum();
         int mostLayers = open.stream()
-                .flatMap(state -> Stream.of(ColumnFamily.values()).map(state.lineage()::layers))
-                .mapToInt(List::size)
+                .flatMap(state -> Stream.of(ColumnFamily.values()).map(state.lineage()::depth))
+                .mapToInt(Integer::intValue)
                 .max()
                 .orElse(0);
         boolean urgent = pressure() > 1.5 || facilities.memory().isCrowdedByWrites();

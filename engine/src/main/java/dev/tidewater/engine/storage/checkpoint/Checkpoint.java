@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.SstViews;
 import dev.tidewater.engine.wire.Embedded;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayDeque;
@@ -245,10 +246,7 @@ public record Checkpoint(
     }
 
     private List<SstView> layersWithin(Slice bounds) {
-        return layers.stream()
-                .filter(layer -> layer.slice().overlaps(bounds))
-                .map(layer -> new SstView(layer.run(), layer.slice().intersect(bounds)))
-                .toList();
+        return SstViews.within(bounds, layers);
     }
 
     /**

@@ -46,10 +46,15 @@ final class CellMerge {
     @Nullable
     CellReader next() throws IOException {
         CellReader cell = nextNewest();
-        while (cell != null && !deletions.isEmpty() && isDeleted(cell, Objects.requireNonNull(leader).age)) {
+        while (cell != null && !deletions.isEmpty() && isDeleted(cell, age())) {
             cell = nextNewest();
         }
         return cell;
+    }
+
+    /** That of the source whose cell it gave last. */
+    int age() {
+        return Objects.requireNonNull(leader).age;
     }
 
     /** A quick way over a stretch that only one source has. The cell that it last gave must be the writer's last. */

@@ -6,54 +6,54 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Says which of a range's layers to merge next.
+ * Says which of the layers of a narrow slice to merge next.
  *
  * <p>A merge is judged by its <em>fan-in</em>: the factor by which it grows the layer of the average byte that it
  * rewrites. Four equal layers have a fan-in of 4. A small layer with a huge one has little more than 1, as have layers
  * whose slices do not overlap. A byte that only takes part in merges of fan-in f is written log_f(growth) times, so the
  * best merge is taken once it is good, or at once if reads have too many layers to visit.
  */
-public final class CompactionPolicy {
+public enum CompactionPolicy {
+    /** For values, which nearly every miss reads, and for whatever is small enough to rewrite often. */
+    SHALLOW(8, 4.9, 0.1),
+
+    /**
+     * For large collections. A read of one entry passes over most layers by their names or filters, so more layers cost little, and
+     * nearly halve the writing. See journal/decisions/small-files.md.
+     */
+    DEEP(14, 7.9, 0.3);
+
     /** The layers from one index up to but not including another. */
     public record Choice(int from, int until) {}
-
-    private static final int MOST_LAYERS_PER_HASH = 8;
-
-    /** Also bounds wasted space: local layers never rest at more than this many times the biggest of them. */
-    private static final double GOOD_FAN_IN = 4.9;
-
-    /** When a merge is forced, one that is a thousand times as big needs twice the fan-in to be preferred. */
-    private static final double SIZE_PENALTY = 0.1;
 
     /** Each input takes a read buffer. */
     private static final int MOST_INPUTS = 32;
 
-    private static final int LEAST_BYTES_TO_RECLAIM = 1 << 20;
-    private static final int GUESSED_CELL_BYTES = 32;
+    private final int mostDepth;
+    private final double goodFanIn;
 
-    private CompactionPolicy() {}
+    /** When a merge is forced, its fan-in is divided by its size to this power. */
+    private final double sizePenalty;
 
-    /** Which neighbouring local layers to merge next, if any. */
-    public static Optional<Choice> choose(List<SstView> newestFirst, Predicate<SstView> isLocal) {
-        return choose(newestFirst, isLocal, _ -> true);
+    CompactionPolicy(int mostDepth, double goodFanIn, double sizePenalty) {
+        this.mostDepth = mostDepth;
+        this.goodFanIn = goodFanIn;
+        this.sizePenalty = sizePenalty;
     }
 
-    /** @param mayJoinNewer whether a layer may be in one merge with the layer before it */
-    public static Optional<Choice> choose(
-            List<SstView> newestFirst, Predicate<SstView> isLocal, Predicate<SstView> mayJoinNewer) {
+    /** Which neighbouring layers to merge next, if any. */
+    public Optional<Choice> choose(List<SstView> newestFirst, Predicate<SstView> mayMerge) {
         Optional<Choice> best = Optional.empty();
-        List<Boolean> joins = newestFirst.stream().map(mayJoinNewer::test).toList();
-        boolean forced = depthOf(newestFirst) > MOST_LAYERS_PER_HASH;
-        double bestScore = forced ? 0 : GOOD_FAN_IN;
+        boolean forced = depthOf(newestFirst) > mostDepth;
+        double bestScore = forced ? 0 : goodFanIn;
+        int purged = this == DEEP ? startOfPurged(newestFirst) : 0;
         for (int from = 0; from < newestFirst.size(); from++) {
             Candidate candidate = new Candidate();
-            int end = Math.min(newestFirst.size(), from + MOST_INPUTS);
-            for (int last = from;
-                    last < end && (last == from || joins.get(last)) && isLocal.test(newestFirst.get(last));
-                    last++) {
+            int end = Math.min(from < purged ? purged : newestFirst.size(), from + MOST_INPUTS);
+            for (int last = from; last < end && mayMerge.test(newestFirst.get(last)); last++) {
                 double fanIn = candidate.add(newestFirst.get(last));
-                double score = forced ? fanIn / StrictMath.pow(candidate.totalBytes, SIZE_PENALTY) : fanIn;
-                if (last > from && score > bestScore) {
+                double score = forced ? fanIn / StrictMath.pow(candidate.totalBytes, sizePenalty) : fanIn;
+                if (fanIn > 1 && score > bestScore) {
                     bestScore = score;
                     best = Optional.of(new Choice(from, last + 1));
                 }
@@ -62,44 +62,19 @@ public final class CompactionPolicy {
         return best;
     }
 
-    /**
-     * The oldest layers, if their deletions make it worth merging them all. Deletions are small, so {@link #choose} would leave what
-     * they hide for as long as nothing else is written. Each deletion pays for the rewriting of about two other cells.
-     *
-     * @param overdue whether any deletion is enough, since one may hide a whole collection or a large value
-     */
-    public static Optional<Choice> chooseForDeletions(
-            List<SstView> newestFirst, Predicate<SstView> isLocal, Predicate<SstView> mayJoinNewer, boolean overdue) {
-        int until = newestFirst.size();
-        int from = until;
-        double cells = 0;
-        double deletions = 0;
-        long bytes = 0;
-        while (from > Math.max(0, until - MOST_INPUTS)
-                && isLocal.test(newestFirst.get(from - 1))
-                && (from == until || mayJoinNewer.test(newestFirst.get(from)))) {
-            SstView layer = newestFirst.get(--from);
-            SstFile run = layer.run();
-            double share = (double) layer.bytes() / run.size();
-            cells += share * (run.cells() > 0 ? run.cells() : (double) run.size() / GUESSED_CELL_BYTES);
-            deletions += share * run.deletions();
-            bytes += layer.bytes();
+    /** The oldest layers have no deletions. One that was merged with some would be rewritten by the next {@link Purge} too. */
+    private static int startOfPurged(List<SstView> layers) {
+        int start = layers.size();
+        while (start > 0 && !layers.get(start - 1).run().mayHaveDeletions()) {
+            start--;
         }
-        boolean pays = bytes >= LEAST_BYTES_TO_RECLAIM && 2 * deletions >= cells - deletions;
-        return deletions > 0 && (overdue || pays) ? Optional.of(new Choice(from, until)) : Optional.empty();
+        return start;
     }
 
-    /** The most layers that any hash has. Such a hash starts a slice. */
     private static int depthOf(List<SstView> layers) {
-        int deepest = 0;
-        for (SstView layer : layers) {
-            int depth = 0;
-            for (SstView other : layers) {
-                depth += other.slice().contains(layer.slice().from()) ? 1 : 0;
-            }
-            deepest = Math.max(deepest, depth);
-        }
-        return deepest;
+        return SstViews.depth(layers.stream()
+                .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
+                .toList());
     }
 
     /** A merge that takes in one layer after another. */

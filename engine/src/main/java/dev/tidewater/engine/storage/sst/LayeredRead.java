@@ -79,7 +79,7 @@ final class LayeredRead {
     }
 
     /** Most runs say in their root that they have none, and then nothing is read. */
-    private static RangeDeletions deletionsOf(List<SstReader> layers, byte[] key) throws IOException {
+    static RangeDeletions deletionsOf(List<SstReader> layers, byte[] key) throws IOException {
         RangeDeletions deletions = new RangeDeletions();
         Lookup lookup = null;
         for (int age = 0; age < layers.size(); age++) {

@@ -59,6 +59,11 @@ record NameBounds(List<Bounds> states) {
         return states.isEmpty() ? from : CellNames.LAST;
     }
 
+    /** False if the run surely has no cell from one name up to but not including another. */
+    boolean mayHold(byte[] from, byte[] until) {
+        return CellNames.compare(ceiling(from), until) < 0;
+    }
+
     /** Need only be shown the first and last of each row of cells that are of one state, and all deletions or none. */
     static final class Builder {
         private final List<Bounds> written = new ArrayList<>();

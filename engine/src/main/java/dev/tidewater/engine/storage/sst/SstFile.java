@@ -40,6 +40,10 @@ public record SstFile(
         }
     }
 
+    boolean mayHaveDeletions() {
+        return deletions > 0 || cells == 0;
+    }
+
     /** What its checksums cover, and its root ends with. Every copy has the same id, and no other file does. */
     public String id() {
         return writtenAs.orElse(name);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.sst;
 
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.ObjectStore;
@@ -59,7 +60,12 @@ public final class SstFiles {
      */
     public Optional<SstFile> fold(String name, ColumnFamily family, Slice slice, List<byte[]> sections)
             throws IOException {
-        return write(name, family, slice, false, out -> new SstFlush(sections, family, slice).writeTo(out));
+        return write(
+                name,
+                family,
+                slice,
+                SstWriter.Filter.of(false),
+                out -> new SstFlush(sections, family, slice).writeTo(out));
     }
 
     /**
@@ -72,18 +78,18 @@ public final class SstFiles {
     public Optional<SstFile> merge(
             String name, List<SstView> newestFirst, boolean dropDeletions, BooleanSupplier cancelled)
             throws IOException {
+        return merge(name, newestFirst, SstWriter.Filter.of(dropDeletions), cancelled);
+    }
+
+    Optional<SstFile> merge(String name, List<SstView> newestFirst, SstWriter.Filter filter, BooleanSupplier cancelled)
+            throws IOException {
         ColumnFamily family = newestFirst.getFirst().run().family();
         if (newestFirst.stream().anyMatch(layer -> layer.run().family() != family)) {
             throw new IllegalArgumentException("runs of two families cannot be merged: " + newestFirst);
         }
         Slice slice =
                 newestFirst.stream().map(SstView::slice).reduce(Slice::hull).orElse(Slice.ALL);
-        return write(
-                name,
-                family,
-                slice,
-                dropDeletions,
-                out -> SstScan.merge(readersOf(newestFirst, false), out, cancelled));
+        return write(name, family, slice, filter, out -> SstScan.merge(readersOf(newestFirst, false), out, cancelled));
     }
 
     /**
@@ -91,7 +97,7 @@ public final class SstFiles {
      * that cell or its deletion. The page always ends after the query's start.
      */
     public Page read(List<SstView> newestFirst, PageQuery query) throws IOException {
-        return readFrom(readersOf(newestFirst, false), query);
+        return readFrom(readersOf(layersOf(query, newestFirst), false), query);
     }
 
     /**
@@ -101,7 +107,7 @@ public final class SstFiles {
      * @param nearby whether to give no pages rather than read a block that is neither on the disk nor in the cache
      */
     public List<Page> load(List<SstView> newestFirst, PageQuery query, boolean nearby) throws IOException {
-        return loadFrom(readersOf(newestFirst, nearby), query);
+        return loadFrom(readersOf(layersOf(query, newestFirst), nearby), query);
     }
 
     /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
@@ -110,8 +116,8 @@ public final class SstFiles {
 
         /** As {@link SstFiles#load}, from what is nearby. */
         public List<Page> load(List<SstView> newestFirst, PageQuery query) throws IOException {
-            List<SstReader> used = new ArrayList<>(newestFirst.size());
-            for (SstView layer : newestFirst) {
+            List<SstReader> used = new ArrayList<>();
+            for (SstView layer : layersOf(query, newestFirst)) {
                 SstReader reader = readers.get(layer);
                 if (reader == null) {
                     reader = readerOf(layer, true);
@@ -174,6 +180,11 @@ public final class SstFiles {
                     readers.stream().map(it -> it.layer().run().name()).toList();
             throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);
         }
+    }
+
+    /** For layers of one family. */
+    public DeadBytes deadBytesOf(List<SstView> newestFirst) throws IOException {
+        return DeadBytes.sample(readersOf(newestFirst, false));
     }
 
     /** Reads nothing yet. */
@@ -248,10 +259,11 @@ public final class SstFiles {
     }
 
     private Optional<SstFile> write(
-            String name, ColumnFamily family, Slice slice, boolean dropDeletions, Content content) throws IOException {
+            String name, ColumnFamily family, Slice slice, SstWriter.Filter filter, Content content)
+            throws IOException {
         try {
             BlockWriter file = new BlockWriter(disk, name, blockBytes);
-            content.writeTo(new SstWriter(file, family, blockBytes, dropDeletions));
+            content.writeTo(new SstWriter(file, family, blockBytes, filter));
             Optional<SstFile> run = file.finish(slice, family);
             run.ifPresent(_ -> copies.markLocal(name, Slice.ALL));
             return run;
@@ -266,7 +278,19 @@ public final class SstFiles {
         }
     }
 
-    private List<SstReader> readersOf(List<SstView> layers, boolean nearby) {
+    /** A range may have thousands of layers, of which a key has a few. */
+    private static List<SstView> layersOf(PageQuery query, List<SstView> layers) {
+        int hash = Keys.hash(query.key());
+        List<SstView> own = new ArrayList<>();
+        for (SstView layer : layers) {
+            if (layer.slice().contains(hash)) {
+                own.add(layer);
+            }
+        }
+        return own;
+    }
+
+    List<SstReader> readersOf(List<SstView> layers, boolean nearby) {
         List<SstReader> readers = new ArrayList<>(layers.size());
         for (SstView layer : layers) {
             readers.add(readerOf(layer, nearby));

@@ -1,32 +1,62 @@
 package dev.tidewater.engine.storage.sst;
 
+import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Merges what several sources have for each key, and cuts the result into groups that fit a block. */
 final class SstWriter {
+    /**
+     * What to leave out.
+     *
+     * @param hidingSources so many of the newest sources only hide older cells, and nothing of theirs is written
+     * @param onDropped is told the names that each dropped deletion covered: from one up to but not including another
+     */
+    record Filter(
+            boolean dropsDeletions,
+            int hidingSources,
+            @Nullable BiConsumer<byte[], byte[]> onDropped) {
+        static Filter of(boolean dropsDeletions) {
+            return new Filter(dropsDeletions, 0, null);
+        }
+
+        static Filter droppingDeletions(BiConsumer<byte[], byte[]> onDropped) {
+            return new Filter(true, 0, onDropped);
+        }
+
+        /** The other sources must have no deletions. */
+        static Filter hiddenBy(int sources) {
+            return new Filter(true, sources, null);
+        }
+    }
+
     /** Enough for the three lengths of all but huge cells. */
     private static final int CELL_OVERHEAD_BYTES = 6;
 
     private final BlockWriter out;
     private final ColumnFamily family;
     private final int blockBytes;
-    private final boolean dropDeletions;
+    private final Filter filter;
     private final CellMerge merge = new CellMerge();
     private final CellWriter pending = new CellWriter();
 
-    SstWriter(BlockWriter out, ColumnFamily family, int blockBytes, boolean dropDeletions) {
+    SstWriter(BlockWriter out, ColumnFamily family, int blockBytes, Filter filter) {
         this.out = out;
         this.family = family;
         this.blockBytes = blockBytes;
-        this.dropDeletions = dropDeletions;
+        this.filter = filter;
     }
 
     /** Writes a key that follows all before it. Each source stands on its first group of the key, and is used up. */
     void write(Key key, List<? extends CellSource> sources) throws IOException {
+        if (filter.hidingSources() > 0 && sources.stream().allMatch(source -> source.age < filter.hidingSources())) {
+            return;
+        }
         out.startKey(key);
         if (sources.size() == 1) {
             copy(sources.getFirst());
@@ -40,7 +70,9 @@ final class SstWriter {
             }
             addDeletions(merge.deletions());
             for (CellReader cell = merge.next(); cell != null; cell = merge.next()) {
-                add(cell);
+                if (merge.age() >= filter.hidingSources()) {
+                    add(cell);
+                }
             }
         }
         flush();
@@ -60,7 +92,7 @@ final class SstWriter {
     }
 
     private boolean holdsUnwanted(CellSource source) {
-        if (!dropDeletions && source.isOfOneFamily()) {
+        if (!filter.dropsDeletions() && source.isOfOneFamily()) {
             return false;
         }
         for (source.enterGroup(); source.cell.next(); ) {
@@ -73,6 +105,7 @@ final class SstWriter {
 
     private void add(CellReader cell) throws IOException {
         if (isUnwanted(cell)) {
+            reportDropped(cell);
             return;
         }
         if (pending.size() + cell.nameLength() + cell.valueLength() + CELL_OVERHEAD_BYTES > blockBytes) {
@@ -82,7 +115,11 @@ final class SstWriter {
     }
 
     private void addDeletions(RangeDeletions deletions) throws IOException {
-        if (deletions.isEmpty() || dropDeletions || family != ColumnFamily.ENTRIES) {
+        if (deletions.isEmpty() || family != ColumnFamily.ENTRIES) {
+            return;
+        }
+        if (filter.dropsDeletions()) {
+            reportDropped(deletions);
             return;
         }
         for (byte[] name : deletions.names()) {
@@ -93,8 +130,29 @@ final class SstWriter {
         }
     }
 
+    private void reportDropped(CellReader cell) {
+        if (filter.onDropped() == null) {
+            return;
+        }
+        if (RangeDeletions.isOne(cell)) {
+            RangeDeletions one = new RangeDeletions();
+            one.add(cell, 0);
+            reportDropped(one);
+        } else {
+            byte[] name = cell.copyName();
+            filter.onDropped().accept(name, CellNames.after(name));
+        }
+    }
+
+    private void reportDropped(RangeDeletions deletions) {
+        BiConsumer<byte[], byte[]> onDropped = filter.onDropped();
+        if (onDropped != null) {
+            deletions.union().forEach(stretch -> onDropped.accept(stretch.from(), stretch.until()));
+        }
+    }
+
     private boolean isUnwanted(CellReader cell) {
-        return (dropDeletions && (cell.isDeletion() || RangeDeletions.isOne(cell))) || !family.holds(cell);
+        return (filter.dropsDeletions() && (cell.isDeletion() || RangeDeletions.isOne(cell))) || !family.holds(cell);
     }
 
     private void flush() throws IOException {

@@ -1,175 +1,239 @@
 package dev.tidewater.engine.worker.lsm;
 
 import dev.tidewater.engine.port.Backoff;
-import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
-import dev.tidewater.engine.storage.sst.CompactionPolicy;
+import dev.tidewater.engine.storage.sst.CompactionPlanner;
+import dev.tidewater.engine.storage.sst.Purge;
+import dev.tidewater.engine.storage.sst.Purge.Replacement;
 import dev.tidewater.engine.storage.sst.SstView;
-import java.time.Duration;
+import dev.tidewater.engine.storage.sst.SstViews;
+import dev.tidewater.engine.worker.lsm.Compaction.Piece;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Merges one lineage's runs of one family. A merge of big runs can take minutes, and snapshots keep coming meanwhile, so long merges
- * have a queue of their own and short ones go on above them.
+ * Decides when to compact one lineage's runs of one family. Merges keep its depth down, and purges its dead bytes. Compacting big runs can
+ * take minutes, and snapshots keep coming meanwhile, so long compactions have a queue of their own and short ones go on above them.
  */
 final class Compactor {
-    /** Processing waits for a merge when a range has this many runs. */
-    private static final int MOST_LAYERS = 48;
+    /** Processing waits for a merge when some key has this many layers. */
+    private static final int MOST_DEPTH = 48;
 
-    /** A merge is long if it rewrites as much as this many full snapshots would. */
-    private static final int SNAPSHOTS_PER_LONG_MERGE = 4;
+    /** All that a plan depends on. */
+    private record Situation(List<SstView> layers, List<SstView> mergeable) {}
 
-    /** What a deletion hides is dropped after about this long at the latest, unless the range keeps changing owners. */
-    private static final Duration LONGEST_DELETION = Duration.ofDays(1);
-
-    private final Loop loop;
+    private final Ports ports;
     private final ColumnFamily family;
     private final RangeManifest lineage;
     private final LocalSstFiles shelf;
     private final Backoff backoff;
-    private final long longBytes;
+    private final DeadBytesWatch deadBytes;
+    private final long fileBytes;
     private final BooleanSupplier frozen;
     private final Runnable onMerged;
 
-    /** When there last were no deletions, or a merge began that dropped them all. */
-    private long cleanNanos;
-
-    private boolean shortIsRunning;
-    private List<SstView> inLongMerge = List.of();
+    private @Nullable Compaction shortOne;
+    private @Nullable Compaction longOne;
+    private @Nullable Situation withNoMergeDue;
 
     /** @param frozen is also asked from a merge's own thread */
     Compactor(
             ColumnFamily family,
-            Loop loop,
+            Ports ports,
             Settings settings,
             RangeManifest lineage,
             LocalSstFiles shelf,
             BooleanSupplier frozen,
             Runnable onMerged) {
-        this.loop = loop;
-        this.cleanNanos = loop.nanos();
+        this.ports = ports;
         this.family = family;
         this.lineage = lineage;
         this.shelf = shelf;
-        this.backoff = new Backoff(loop);
-        this.longBytes = SNAPSHOTS_PER_LONG_MERGE * settings.snapshotJournalBytes();
+        this.backoff = new Backoff(ports.loop());
+        this.deadBytes = new DeadBytesWatch(ports, settings, shelf);
+        this.fileBytes = settings.sstFileBytes();
         this.frozen = frozen;
         this.onMerged = onMerged;
     }
 
     void startIfDue() {
-        if (shortIsRunning || frozen.getAsBoolean()) {
+        if (frozen.getAsBoolean()) {
             return;
         }
-        List<SstView> layers = lineage.layers(family);
-        if (inLongMerge.isEmpty()) {
-            toRewrite(layers)
-                    .or(() -> CompactionPolicy.choose(layers, shelf.files()::isLocal, this::mayJoinNewer))
-                    .or(() -> toReclaim(layers))
-                    .ifPresentOrElse(this::merge, backoff::succeeded);
-        } else {
-            List<SstView> above = layers.subList(0, Collections.indexOfSubList(layers, inLongMerge));
-            CompactionPolicy.choose(
-                            above,
-                            layer -> layer.bytes() < longBytes && shelf.files().isLocal(layer),
-                            this::mayJoinNewer)
-                    .ifPresent(this::merge);
+        shortOne = continued(shortOne);
+        longOne = continued(longOne);
+        if (shortOne != null) {
+            return;
+        }
+        List<Piece> pieces = longOne == null ? nextPieces() : mergesAbove(longOne);
+        if (!pieces.isEmpty()) {
+            start(pieces);
+        } else if (longOne == null) {
+            backoff.succeeded();
         }
     }
 
+    /** Lets go of the files that it would have read. */
+    void stop() {
+        Stream.of(shortOne, longOne).filter(Objects::nonNull).forEach(Compaction::abandon);
+    }
+
     boolean isFarBehind() {
-        return (shortIsRunning || !inLongMerge.isEmpty())
-                && lineage.layers(family).size() - inLongMerge.size() >= MOST_LAYERS;
+        return (shortOne != null || longOne != null) && waitingDepth() >= MOST_DEPTH;
     }
 
     Optional<String> problem() {
         return backoff.problem().map(why -> "cannot merge runs: " + why);
     }
 
-    /** Lost runs are rewritten as soon as they are here, and so are those of a savepoint that is being detached. */
-    private Optional<CompactionPolicy.Choice> toRewrite(List<SstView> layers) {
-        return IntStream.range(0, layers.size())
-                .filter(i -> ((shelf.detachesSavepoint()
-                                        && SavepointId.anyOwns(layers.get(i).run()))
-                                || shelf.toRewrite()
-                                        .contains(layers.get(i).run().name()))
-                        && shelf.files().isLocal(layers.get(i)))
-                .mapToObj(i -> new CompactionPolicy.Choice(i, i + 1))
-                .findFirst();
+    private static @Nullable Compaction continued(@Nullable Compaction compaction) {
+        if (compaction == null || compaction.hasEnded()) {
+            return null;
+        }
+        compaction.startMore();
+        return compaction;
     }
 
-    private Optional<CompactionPolicy.Choice> toReclaim(List<SstView> layers) {
-        if (layers.stream().noneMatch(Compactor::hasDeletions)) {
-            cleanNanos = loop.nanos();
-            return Optional.empty();
+    private int waitingDepth() {
+        return lineage.depth(family) - (longOne == null ? 0 : longOne.depth());
+    }
+
+    private List<Piece> nextPieces() {
+        Optional<SstView> toRewrite =
+                lineage.layers(family).stream().filter(this::mustBeRewritten).findFirst();
+        if (toRewrite.isPresent()) {
+            return planner().rewritesOf(toRewrite.get()).stream()
+                    .map(this::mergeOf)
+                    .toList();
         }
-        boolean overdue = loop.nanos() - cleanNanos > LONGEST_DELETION.toNanos();
-        if (overdue && family == ColumnFamily.ENTRIES && isWorkingSetInTheWay(layers)) {
+        List<Piece> purges = purgesIfDue();
+        return purges.isEmpty() ? merges(lineage.layersToCompact(family), this::mayMerge) : purges;
+    }
+
+    private List<Piece> mergesAbove(Compaction compaction) {
+        List<SstView> above = lineage.layersToCompact(family).stream()
+                .takeWhile(layer -> !compaction.involves(layer.run()))
+                .toList();
+        return merges(above, layer -> layer.bytes() < fileBytes / 2 && mayMerge(layer));
+    }
+
+    /** This is asked at every tick, and the answer seldom changes. */
+    private List<Piece> merges(List<SstView> stack, Predicate<SstView> mayMerge) {
+        Situation situation =
+                new Situation(stack, stack.stream().filter(mayMerge).toList());
+        if (situation.equals(withNoMergeDue)) {
+            return List.of();
+        }
+        List<List<SstView>> merges = new CompactionPlanner(stack, mayMerge, fileBytes).merges();
+        withNoMergeDue = merges.isEmpty() ? situation : null;
+        return merges.stream().map(this::mergeOf).toList();
+    }
+
+    private List<Piece> purgesIfDue() {
+        List<SstView> layers = lineage.layers(family);
+        if (!layers.stream().allMatch(this::isAtHand)) {
+            return List.of();
+        }
+        deadBytes.look(layers);
+        boolean isOverdue = deadBytes.isOverdue(layers);
+        if (!isOverdue && !deadBytes.hasManyDead()) {
+            return List.of();
+        }
+        if (isOverdue && family == ColumnFamily.ENTRIES && isWorkingSetInTheWay()) {
             lineage.renewWorkingSet();
         }
-        return CompactionPolicy.chooseForDeletions(layers, shelf.files()::isLocal, this::mayJoinNewer, overdue)
-                .filter(choice -> lineage.hasNothingBeneath(layers.subList(choice.from(), choice.until())));
+        deadBytes.onPurged();
+        return planner().purges(isOverdue).stream().map(this::pieceOf).toList();
     }
 
-    /** No merge crosses a working set, which may also have the deleted entries itself. */
-    private boolean isWorkingSetInTheWay(List<SstView> layers) {
-        return lineage.entriesAboveWorkingSet().stream().anyMatch(Compactor::hasDeletions)
-                && layers.stream().allMatch(shelf.files()::isLocal)
-                && CompactionPolicy.chooseForDeletions(layers, _ -> true, _ -> true, true)
-                        .isPresent();
+    private CompactionPlanner planner() {
+        return new CompactionPlanner(lineage.layersToCompact(family), this::mayMerge, fileBytes);
     }
 
-    private static boolean hasDeletions(SstView layer) {
-        return layer.run().deletions() > 0;
+    /** Lost runs are rewritten as soon as they are here, and so are those of a savepoint that is being detached. */
+    private boolean mustBeRewritten(SstView layer) {
+        return ((shelf.detachesSavepoint() && SavepointId.anyOwns(layer.run()))
+                        || shelf.toRewrite().contains(layer.run().name()))
+                && isAtHand(layer);
     }
 
-    /** Reads have become dear and processing will soon wait, so the merge must not give way to other work any more. */
-    private boolean isUrgent() {
-        return lineage.layers(family).size() - inLongMerge.size() >= MOST_LAYERS / 2;
+    /** No deletion is dropped above a working set, which may also have the deleted entries itself. */
+    private boolean isWorkingSetInTheWay() {
+        return lineage.entriesAboveWorkingSet().stream()
+                .anyMatch(layer -> layer.run().deletions() > 0);
     }
 
-    private boolean mayJoinNewer(SstView layer) {
-        return family == ColumnFamily.VALUES || lineage.mayMergeWithNewer(layer);
+    private boolean mayMerge(SstView layer) {
+        return !lineage.barsMerges(layer) && isAtHand(layer);
     }
 
-    private void merge(CompactionPolicy.Choice choice) {
-        List<SstView> inputs = lineage.layers(family).subList(choice.from(), choice.until());
-        boolean nothingBeneath = lineage.hasNothingBeneath(inputs);
-        boolean dropsAll = nothingBeneath
-                && lineage.layers(family).stream()
-                        .filter(Compactor::hasDeletions)
-                        .allMatch(inputs::contains);
-        long startNanos = loop.nanos();
-        boolean isLong = inLongMerge.isEmpty()
-                && inputs.stream().mapToLong(SstView::bytes).sum() >= longBytes;
-        Runnable ended = isLong ? () -> inLongMerge = List.of() : () -> shortIsRunning = false;
-        if (isLong) {
-            inLongMerge = inputs;
-        } else {
-            shortIsRunning = true;
+    private boolean isAtHand(SstView layer) {
+        return shelf.files().isLocal(layer);
+    }
+
+    private Piece mergeOf(List<SstView> inputs) {
+        boolean dropDeletions = lineage.hasNothingBeneath(inputs);
+        return new Piece(
+                inputs,
+                inputs,
+                1,
+                names -> List.of(
+                        new Replacement(inputs, shelf.files().merge(names.getFirst(), inputs, dropDeletions, frozen))));
+    }
+
+    private Piece pieceOf(Purge purge) {
+        return new Piece(
+                purge.inputs(),
+                purge.layers(),
+                2,
+                names -> purge.write(shelf.files(), names.get(0), names.get(1), frozen));
+    }
+
+    private void start(List<Piece> pieces) {
+        if (pieces.size() > 1) {
+            ports.witness().saw(CoverageMark.COMPACTED_IN_PIECES);
         }
-        shelf.draft(
-                        Set.of(family),
-                        isLong ? Tasks.Kind.LONG_MERGE : isUrgent() ? Tasks.Kind.RECOVERY : Tasks.Kind.MERGE,
-                        backoff,
-                        () -> !frozen.getAsBoolean())
-                .onSaved(run -> {
-                    ended.run();
-                    if (dropsAll) {
-                        cleanNanos = startNanos;
-                    }
-                    lineage.mergeSaved(inputs, run);
-                    onMerged.run();
-                })
-                .onFailed(ended)
-                .write((name, _) -> shelf.files().merge(name, inputs, nothingBeneath, frozen));
+        long bytes =
+                pieces.stream().map(Piece::inputs).mapToLong(SstViews::bytes).sum();
+        if (longOne == null && bytes >= fileBytes) {
+            longOne = start(pieces, Tasks.Kind.LONG_MERGE);
+        } else {
+            // Once processing will soon wait for it, a merge must not give way to other work.
+            shortOne = start(pieces, waitingDepth() >= MOST_DEPTH / 2 ? Tasks.Kind.RECOVERY : Tasks.Kind.MERGE);
+        }
+    }
+
+    private Compaction start(List<Piece> pieces, Tasks.Kind kind) {
+        IntFunction<SstDraft> drafts =
+                files -> shelf.draft(Collections.nCopies(files, family), kind, backoff, () -> !frozen.getAsBoolean());
+        Compaction compaction = new Compaction(pieces, shelf, drafts, this::onSaved);
+        compaction.startMore();
+        return compaction;
+    }
+
+    private void onSaved(List<Replacement> replacements) {
+        for (Replacement replacement : replacements) {
+            lineage.mergeSaved(
+                    replacement.inputs(),
+                    replacement.output().map(SstView::of).stream().toList());
+        }
+        if (replacements.size() > 1) {
+            ports.witness().saw(CoverageMark.PURGED_HEAD_AND_TAIL);
+        }
+        if (!replacements.isEmpty()) {
+            onMerged.run();
+        }
     }
 }

@@ -12,7 +12,8 @@ import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
-import java.util.EnumMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -97,6 +98,12 @@ public final class LocalSstFiles {
         holds.merge(name, 1, Integer::sum);
     }
 
+    /** Holds the files of some layers until the result is run. */
+    Runnable holdAll(List<SstView> layers) {
+        layers.forEach(layer -> hold(layer.run().name()));
+        return () -> layers.forEach(layer -> release(layer.run().name()));
+    }
+
     public void release(String name) {
         if (holds.merge(name, -1, Integer::sum) == 0) {
             holds.remove(name);
@@ -176,22 +183,23 @@ public final class LocalSstFiles {
                 .writeLocally(recipe, then);
     }
 
-    SstDraft draft(Set<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+    SstDraft draft(Collection<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
         return draft(instance, families, kind, backoff, wanted);
     }
 
-    SstDraft draft(String owner, Set<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+    SstDraft draft(
+            String owner, Collection<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
         long first = nextNumber;
         unsettled.add(first);
-        Map<ColumnFamily, SstDraft.File> drafts = new EnumMap<>(ColumnFamily.class);
+        List<SstDraft.File> drafts = new ArrayList<>();
         for (ColumnFamily family : families) {
             String name = new SstName(owner, term, nextNumber++).toString();
             hold(name);
-            drafts.put(family, new SstDraft.File(name, disk.track(name)));
+            drafts.add(new SstDraft.File(name, family, disk.track(name)));
         }
         return new SstDraft(ports, kind, drafts, backoff, wanted, () -> {
             unsettled.remove(first);
-            for (SstDraft.File file : drafts.values()) {
+            for (SstDraft.File file : drafts) {
                 disk.untrack(file.name());
                 release(file.name());
             }

@@ -89,7 +89,7 @@ public final class LsmMaintenance {
             listener.onSnapshot(throughCommit);
         });
         this.merges = ColumnFamily.ofState().stream()
-                .map(family -> new Compactor(family, ports.loop(), settings, lineage, shelf, () -> frozen, () -> {
+                .map(family -> new Compactor(family, ports, settings, lineage, shelf, () -> frozen, () -> {
                     tally.merges++;
                     listener.onLineageChanged();
                 }))
@@ -250,12 +250,14 @@ public final class LsmMaintenance {
     /** The lineage stays as it is from now on, because it is about to be handed over. */
     public void freeze() {
         frozen = true;
+        merges.forEach(Compactor::stop);
         lineage.freeze();
         spills.stop();
     }
 
     public void close() {
         frozen = true;
+        merges.forEach(Compactor::stop);
         closed = true;
         spills.stop();
     }

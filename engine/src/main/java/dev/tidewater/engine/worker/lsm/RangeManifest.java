@@ -9,13 +9,13 @@ import dev.tidewater.engine.storage.checkpoint.WayBack;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.SstViews;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +58,7 @@ public final class RangeManifest {
     private List<SstView> readable = List.of();
     private List<SstView> readableState = List.of();
     private List<List<SstView>> byFamily = List.of();
+    private int[] depths = {};
 
     /** While a working set is being saved: the layers that have been added since that began, and will lie above it. */
     private @Nullable List<SstView> aboveNextWorkingSet;
@@ -119,18 +120,26 @@ public final class RangeManifest {
         aboveNextWorkingSet = null;
     }
 
+    /** One family's layers, with the working sets that lie among them. */
+    List<SstView> layersToCompact(ColumnFamily family) {
+        return family == ColumnFamily.VALUES
+                ? layers(family)
+                : layers.stream()
+                        .filter(layer -> layer.run().family() != ColumnFamily.VALUES)
+                        .toList();
+    }
+
     /**
-     * Whether a layer of entries may be merged with the next newer one. A working set must stay between the entries that it
-     * stands for and those that change it. Otherwise a merge could drop a deletion, and the working set bring the cell back.
+     * A working set must stay between the entries that it stands for and those that change it, and so must the place of the next.
+     * Otherwise a merge could drop a deletion, and the working set bring the cell back.
      */
-    boolean mayMergeWithNewer(SstView older) {
-        int index = layers.indexOf(older) - 1;
-        while (index >= 0 && layers.get(index).run().family() == ColumnFamily.VALUES) {
-            index--;
-        }
-        return index >= 0
-                && layers.get(index).run().family() == ColumnFamily.ENTRIES
-                && !isAboveNextWorkingSet(layers.get(index));
+    boolean barsMerges(SstView layer) {
+        return layer.run().family() == ColumnFamily.WORKING_SET || isAboveNextWorkingSet(layer);
+    }
+
+    /** The most layers of a family that any key has. */
+    public int depth(ColumnFamily family) {
+        return depths[family.ordinal()];
     }
 
     public List<Span> spans() {
@@ -311,12 +320,10 @@ public final class RangeManifest {
     }
 
     void workingSetSaved(List<SstView> runs) {
-        List<SstView> newer = Objects.requireNonNull(aboveNextWorkingSet);
         List<SstView> all = new ArrayList<>(layers);
         all.removeAll(layers(ColumnFamily.WORKING_SET));
         int index = all.size();
-        while (index > 0
-                && !(all.get(index - 1).run().family() == ColumnFamily.ENTRIES && newer.contains(all.get(index - 1)))) {
+        while (index > 0 && !isAboveNextWorkingSet(all.get(index - 1))) {
             index--;
         }
         all.addAll(index, runs);
@@ -326,27 +333,20 @@ public final class RangeManifest {
     /** Whether some layers of one family are the oldest that hold any of their cells. */
     boolean hasNothingBeneath(List<SstView> inputs) {
         SstView oldest = inputs.getLast();
-        ColumnFamily family = oldest.run().family();
-        if (family == ColumnFamily.ENTRIES && isAboveNextWorkingSet(oldest)) {
-            return false;
-        }
-        return layers.subList(layers.indexOf(oldest) + 1, layers.size()).stream()
-                .map(layer -> layer.run().family())
-                .noneMatch(beneath ->
-                        beneath == family || (family == ColumnFamily.ENTRIES && beneath == ColumnFamily.WORKING_SET));
+        List<SstView> stack = layersToCompact(oldest.run().family());
+        List<SstView> older = stack.subList(SstViews.indexOf(oldest, stack) + 1, stack.size());
+        return !isAboveNextWorkingSet(oldest)
+                && SstViews.within(SstViews.hull(inputs), older).isEmpty();
     }
 
+    /** @see SstViews#replace */
     void mergeSaved(List<SstView> inputs, List<SstView> runs) {
         wayBack.beforeChange(layers, List.of());
         // A lost run is rewritten wherever it lies.
-        if (aboveNextWorkingSet != null && aboveNextWorkingSet.removeAll(inputs)) {
+        if (aboveNextWorkingSet != null && isAboveNextWorkingSet(inputs.getLast())) {
             aboveNextWorkingSet.addAll(runs);
         }
-        // Only the other family's layers can lie between the inputs.
-        List<SstView> merged = new ArrayList<>(layers);
-        merged.addAll(merged.indexOf(inputs.getFirst()), runs);
-        merged.removeAll(inputs);
-        update(folded, List.copyOf(merged));
+        update(folded, SstViews.replace(inputs, runs, layers));
     }
 
     private void update(@Nullable List<SstView> newFolded, List<SstView> newLayers) {
@@ -358,6 +358,7 @@ public final class RangeManifest {
                         .filter(layer -> layer.run().family() == family)
                         .toList())
                 .toList();
+        depths = byFamily.stream().mapToInt(SstViews::depth).toArray();
         readable = stack(spilledRuns(), newFolded == null ? newLayers : stack(newFolded, newLayers));
         readableState = readable.stream()
                 .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
@@ -367,7 +368,9 @@ public final class RangeManifest {
     }
 
     private boolean isAboveNextWorkingSet(SstView layer) {
-        return aboveNextWorkingSet != null && aboveNextWorkingSet.contains(layer);
+        return aboveNextWorkingSet != null
+                && layer.run().family() == ColumnFamily.ENTRIES
+                && aboveNextWorkingSet.stream().anyMatch(newer -> newer.run().equals(layer.run()));
     }
 
     private boolean isAbove(SstView layer, SstView other) {

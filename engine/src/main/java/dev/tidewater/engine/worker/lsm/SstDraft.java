@@ -11,15 +11,13 @@ import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Runs in the making, at most one of each family: written to the disk, uploaded, and only then fit for a lineage, which
+ * Runs in the making: written to the disk, uploaded, and only then fit for a lineage, which
  * takes all or none. A run with no cells is no file.
  */
 final class SstDraft {
@@ -28,11 +26,16 @@ final class SstDraft {
         Optional<SstFile> write(String name, ColumnFamily family) throws IOException;
     }
 
-    record File(String name, DraftDisk.Checked content) {}
+    /** Writes files under some of these names, away from the loop. */
+    interface JointRecipe {
+        List<SstFile> write(List<String> names) throws IOException;
+    }
+
+    record File(String name, ColumnFamily family, DraftDisk.Checked content) {}
 
     private final Ports ports;
     private final Tasks.Kind kind;
-    private final Map<ColumnFamily, File> files;
+    private final List<File> files;
     private final Backoff backoff;
     private final BooleanSupplier wanted;
     private Runnable settle;
@@ -43,13 +46,7 @@ final class SstDraft {
     private int uploading;
     private Optional<String> damage = Optional.empty();
 
-    SstDraft(
-            Ports ports,
-            Tasks.Kind kind,
-            Map<ColumnFamily, File> files,
-            Backoff backoff,
-            BooleanSupplier wanted,
-            Runnable settle) {
+    SstDraft(Ports ports, Tasks.Kind kind, List<File> files, Backoff backoff, BooleanSupplier wanted, Runnable settle) {
         this.ports = ports;
         this.kind = kind;
         this.files = files;
@@ -92,7 +89,17 @@ final class SstDraft {
     }
 
     void write(Recipe recipe) {
-        ports.tasks().submit(kind, () -> writeAll(recipe), result -> {
+        writeAndUpload(() -> writeAll(recipe));
+    }
+
+    void writeJointly(JointRecipe recipe) {
+        writeAndUpload(() -> recipe.write(files.stream().map(File::name).toList()).stream()
+                .map(SstView::of)
+                .toList());
+    }
+
+    private void writeAndUpload(Tasks.Task<List<SstView>> writing) {
+        ports.tasks().submit(kind, writing, result -> {
             switch (result) {
                 case Result.Ok<List<SstView>>(List<SstView> layers) -> {
                     onWritten.accept(layers);
@@ -118,9 +125,8 @@ final class SstDraft {
 
     private List<SstView> writeAll(Recipe recipe) throws IOException {
         List<SstView> layers = new ArrayList<>();
-        for (Map.Entry<ColumnFamily, File> file : files.entrySet()) {
-            recipe.write(file.getValue().name(), file.getKey())
-                    .ifPresent(run -> layers.add(new SstView(run, run.slice())));
+        for (File file : files) {
+            recipe.write(file.name(), file.family()).map(SstView::of).ifPresent(layers::add);
         }
         return layers;
     }
@@ -145,7 +151,11 @@ final class SstDraft {
             ended.run();
             return;
         }
-        DraftDisk.Checked file = Objects.requireNonNull(files.get(run.family())).content();
+        DraftDisk.Checked file = files.stream()
+                .filter(each -> each.name().equals(run.name()))
+                .findFirst()
+                .orElseThrow()
+                .content();
         Tasks.Task<Result.Done> upload = () -> {
             ports.store().upload(run.name(), file, run.size());
             return Result.Done.DONE;

@@ -60,7 +60,10 @@ public final class SstLoads {
         }
         double bytesPerHash = 0;
         for (SstView layer : load.layers()) {
-            bytesPerHash += (double) layer.run().size() / layer.run().slice().width();
+            if (layer.slice().contains(load.hash())) {
+                bytesPerHash +=
+                        (double) layer.run().size() / layer.run().slice().width();
+            }
         }
         return bytesPerHash * Math.abs(load.hash() - before.hash()) < NEAR_BYTES;
     }

@@ -54,24 +54,24 @@ class CompactionPolicyTest {
     @Test
     void aRemoteLayerIsNeverMergedNorMergedAcross() {
         IntStream.range(0, 9).forEach(i -> layers.add(layer(MB + i, Slice.ALL)));
-        assertThat(CompactionPolicy.choose(layers, layer -> !layer.equals(layers.get(2))))
+        assertThat(CompactionPolicy.SHALLOW.choose(layers, layer -> !layer.equals(layers.get(2))))
                 .contains(new Choice(3, 9));
-        assertThat(CompactionPolicy.choose(layers, layer -> layers.indexOf(layer) % 2 == 0))
+        assertThat(CompactionPolicy.SHALLOW.choose(layers, layer -> layers.indexOf(layer) % 2 == 0))
                 .isEmpty();
     }
 
     @Test
     void layersOfDisjointSlicesDoNotCountAgainstEachOther() {
         IntStream.range(0, 16).forEach(i -> layers.add(layer(MB, new Slice(i % 4, i % 4 + 1))));
-        assertThat(CompactionPolicy.choose(layers, _ -> true)).isEmpty();
+        assertThat(CompactionPolicy.SHALLOW.choose(layers, _ -> true)).isEmpty();
         IntStream.range(0, 4).forEach(i -> layers.add(layer(MB, new Slice(i, i + 1))));
-        assertThat(CompactionPolicy.choose(layers, _ -> true)).contains(new Choice(0, 20));
+        assertThat(CompactionPolicy.SHALLOW.choose(layers, _ -> true)).contains(new Choice(0, 20));
     }
 
     private void addAndSettle(long size, ToLongFunction<List<SstView>> mergedSize) {
         layers.addFirst(layer(size, Slice.ALL));
         Optional<Choice> choice;
-        while ((choice = CompactionPolicy.choose(layers, _ -> true)).isPresent()) {
+        while ((choice = CompactionPolicy.SHALLOW.choose(layers, _ -> true)).isPresent()) {
             List<SstView> inputs =
                     layers.subList(choice.get().from(), choice.get().until());
             mergedSizes.add(mergedSize.applyAsLong(inputs));
@@ -86,23 +86,5 @@ class CompactionPolicyTest {
 
     private static SstView layer(long size, Slice slice) {
         return new SstView(new SstFile("run", size, 1, slice, ColumnFamily.ENTRIES), slice);
-    }
-
-    @Test
-    void aFewDeletionsAreMergedToTheBottomOnlyOnceTheyAreOverdue() {
-        SstView bottom =
-                new SstView(new SstFile("bottom", 10_000_000, 1, Slice.ALL, ColumnFamily.ENTRIES, 1000, 0), Slice.ALL);
-        SstView few = new SstView(new SstFile("few", 100, 1, Slice.ALL, ColumnFamily.ENTRIES, 5, 5), Slice.ALL);
-        SstView many =
-                new SstView(new SstFile("many", 10_000, 1, Slice.ALL, ColumnFamily.ENTRIES, 500, 500), Slice.ALL);
-
-        assertThat(CompactionPolicy.chooseForDeletions(List.of(few, bottom), _ -> true, _ -> true, false))
-                .isEmpty();
-        assertThat(CompactionPolicy.chooseForDeletions(List.of(few, bottom), _ -> true, _ -> true, true))
-                .hasValue(new CompactionPolicy.Choice(0, 2));
-        assertThat(CompactionPolicy.chooseForDeletions(List.of(many, bottom), _ -> true, _ -> true, false))
-                .hasValue(new CompactionPolicy.Choice(0, 2));
-        assertThat(CompactionPolicy.chooseForDeletions(List.of(many, bottom), _ -> true, _ -> false, true))
-                .isEmpty();
     }
 }

@@ -45,13 +45,15 @@ class RangeManifestTest implements Tasks {
         lineage.snapshotSaved(List.of(older), 1);
         lineage.reserveWorkingSet();
         lineage.snapshotSaved(List.of(newer), 2);
-        assertThat(lineage.mayMergeWithNewer(older)).isFalse();
+        assertThat(lineage.barsMerges(newer)).isTrue();
 
         lineage.workingSetSaved(List.of(workingSet));
         lineage.releaseWorkingSet();
 
         assertThat(lineage.layers()).containsExactly(newer, workingSet, older);
-        assertThat(lineage.mayMergeWithNewer(older)).isFalse();
+        assertThat(lineage.layersToCompact(ColumnFamily.ENTRIES))
+                .map(lineage::barsMerges)
+                .containsExactly(false, true, false);
     }
 
     @Test
@@ -128,7 +130,7 @@ class RangeManifestTest implements Tasks {
 
     private int tasksTwoDaysAfterADeletion() {
         Compactor merges =
-                new Compactor(ColumnFamily.ENTRIES, loop, Settings.DEFAULTS, lineage, shelf, () -> false, () -> {});
+                new Compactor(ColumnFamily.ENTRIES, ports, Settings.DEFAULTS, lineage, shelf, () -> false, () -> {});
         SstFile deletion = new SstFile("deletion", 1, 1, Slice.ALL, ColumnFamily.ENTRIES, 1, 1);
         lineage.snapshotSaved(List.of(new SstView(deletion, Slice.ALL)), 2);
         lineage.layers().forEach(shelf.files()::markLocal);
