@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 public record Purge(List<SstView> above, List<SstView> inputs, boolean ofEveryDeletion) {
     /** A range is purged when this share of its bytes is dead, so its files take about 1.3 times its live state at most. */
-    public static final double MOST_DEAD_SHARE = 0.24;
+    public static final double MOST_DEAD_SHARE = 0.22;
 
     /** A layer that has less than this part of the dead bytes would only lengthen the tail. */
     private static final int NEGLIGIBLE_PART = 16;
