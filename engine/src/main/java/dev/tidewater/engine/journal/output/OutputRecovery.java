@@ -56,7 +56,7 @@ public final class OutputRecovery {
     /** @param origin the commit that it began in, which is an earlier one if it is carried */
     private record Journaled(long commit, long origin, OutputBatch batch) {
         long bytes() {
-            return OVERHEAD_BYTES + batch.records().length;
+            return (long) OVERHEAD_BYTES + batch.records().length;
         }
     }
 
