@@ -7,7 +7,6 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.time.SourceTime;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -142,7 +141,9 @@ public final class JoinState {
     }
 
     private static byte[] rest(ByteBuffer in) {
-        return Arrays.copyOfRange(in.array(), in.position(), in.limit());
+        byte[] rest = new byte[in.remaining()];
+        in.get(in.position(), rest);
+        return rest;
     }
 
     private static <T> Codec<T> codec(Function<T, byte[]> write, Function<ByteBuffer, T> read) {
