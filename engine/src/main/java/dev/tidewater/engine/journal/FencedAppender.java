@@ -139,7 +139,8 @@ public final class FencedAppender<T> {
         ports.log().append(partition, record, result -> {
             switch (result) {
                 case Result<Long> _ when waived -> {}
-                case Result.Ok<Long>(Long offset) when offset >= expectedOffset && hasBeenSilent() -> findLast(offset);
+                case Result.Ok<Long>(Long offset)
+                when offset >= expectedOffset && hasBeenSilent() -> readBack(expectedOffset - 1, offset);
                 case Result.Ok<Long>(Long offset) when offset == expectedOffset -> counted(offset);
                 case Result.Ok<Long>(Long offset)
                 when offset < expectedOffset -> {
@@ -149,7 +150,7 @@ public final class FencedAppender<T> {
                             "it had reached offset " + expectedOffset + " and is back at " + offset
                                     + ". Either the topic was deleted and created again, or Kafka has lost records that it had acknowledged");
                 }
-                case Result.Ok<Long>(Long offset) -> readBack(offset);
+                case Result.Ok<Long>(Long offset) -> readBack(expectedOffset, offset);
                 case Result.Failed<Long> failed -> {
                     // The same bytes, never a rebuilt record: readers take whichever copy comes first.
                     ports.witness().saw(CoverageMark.APPEND_RESENT);
@@ -172,85 +173,11 @@ public final class FencedAppender<T> {
                         .isPresent();
     }
 
-    private void findLast(long ownOffset) {
-        LogScan.start(ports, partition, format, expectedOffset - 1, new LogScan.Visitor<>() {
-            /** The scan then goes on, since a fence may follow the record that has taken its place. */
-            private boolean isLastLost;
-
-            @Override
-            public boolean onRecord(long offset, T found) {
-                if (waived) {
-                    return false;
-                }
-                if (offset < expectedOffset && isLastCounted.test(found)) {
-                    goOn();
-                    return false;
-                }
-                if (isFence.test(found)) {
-                    fenced();
-                    return false;
-                }
-                isLastLost = true;
-                logLost = true;
-                readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
-                        + " than this writer's, so Kafka has lost records that it had acknowledged");
-                return offset < ownOffset;
-            }
-
-            @Override
-            public void onTrouble(String detail) {
-                readBackProblem = Optional.of(detail);
-            }
-
-            /** A stranger's trimming must not cost a writer its memory, which may then be the last copy of the state. */
-            @Override
-            public void onTrimmed() {
-                if (!waived && !isLastLost) {
-                    goOn();
-                }
-            }
-
-            private void goOn() {
-                if (ownOffset == expectedOffset) {
-                    counted(ownOffset);
-                } else {
-                    readBack(ownOffset);
-                }
-            }
-        });
-    }
-
-    private void readBack(long ownOffset) {
-        ports.witness().saw(CoverageMark.GAP_READ_BACK);
-        LogScan.start(ports, partition, format, expectedOffset, new LogScan.Visitor<>() {
-            @Override
-            public boolean onRecord(long offset, T record) {
-                if (waived) {
-                    return false;
-                }
-                if (offset >= ownOffset) {
-                    counted(ownOffset);
-                    return false;
-                }
-                if (isFence.test(record)) {
-                    fenced();
-                    return false;
-                }
-                return true;
-            }
-
-            @Override
-            public void onTrouble(String detail) {
-                readBackProblem = Optional.of(detail);
-            }
-
-            @Override
-            public void onTrimmed() {
-                if (!waived) {
-                    fenced();
-                }
-            }
-        });
+    private void readBack(long fromOffset, long ownOffset) {
+        if (ownOffset > expectedOffset) {
+            ports.witness().saw(CoverageMark.GAP_READ_BACK);
+        }
+        LogScan.start(ports, partition, format, fromOffset, new ReadBack(fromOffset < expectedOffset, ownOffset));
     }
 
     private void counted(long offset) {
@@ -269,5 +196,71 @@ public final class FencedAppender<T> {
     private void fenced() {
         ports.witness().saw(CoverageMark.WRITER_FENCED);
         onFenced.run();
+    }
+
+    /**
+     * Looks for the last record and through the gap in one scan. Both are due when Kafka has just become slow, and a leader that
+     * took one more round trip then could stay silent for long enough to be deposed.
+     */
+    private final class ReadBack implements LogScan.Visitor<T> {
+        private final long ownOffset;
+        private boolean seeksLast;
+
+        /** The scan then goes on, since a fence may follow the record that has taken its place. */
+        private boolean isLastLost;
+
+        ReadBack(boolean seeksLast, long ownOffset) {
+            this.seeksLast = seeksLast;
+            this.ownOffset = ownOffset;
+        }
+
+        @Override
+        public boolean onRecord(long offset, T record) {
+            if (waived) {
+                return false;
+            }
+            if (seeksLast && offset < expectedOffset && isLastCounted.test(record)) {
+                seeksLast = false;
+            }
+            if (!seeksLast && (offset >= ownOffset || ownOffset == expectedOffset)) {
+                counted(ownOffset);
+                return false;
+            }
+            if (isFence.test(record)) {
+                fenced();
+                return false;
+            }
+            if (seeksLast) {
+                noteThatLastIsLost();
+            }
+            return offset < ownOffset;
+        }
+
+        @Override
+        public void onTrouble(String detail) {
+            readBackProblem = Optional.of(detail);
+        }
+
+        /** A stranger's trimming of the last record must not cost a writer its memory, which may then be the last copy of the state. */
+        @Override
+        public void onTrimmed() {
+            if (waived || isLastLost) {
+                return;
+            }
+            if (!seeksLast) {
+                fenced();
+            } else if (ownOffset == expectedOffset) {
+                counted(ownOffset);
+            } else {
+                readBack(expectedOffset, ownOffset);
+            }
+        }
+
+        private void noteThatLastIsLost() {
+            isLastLost = true;
+            logLost = true;
+            readBackProblem = Optional.of("another record lies at offset " + (expectedOffset - 1)
+                    + " than this writer's, so Kafka has lost records that it had acknowledged");
+        }
     }
 }
