@@ -149,3 +149,9 @@ These runs shared a busy machine, and each used a fresh range of seeds. They do 
 | `8bce8c08` | 10,470 | Two, which [caught up late](../decisions/planted-bugs.md#parked-calls-checked-against-their-model) under that rush. |
 
 None of the seven was a wrong answer.
+
+## Two faults of the simulator itself, at `b92fee4a`
+- `STALLS` seed 24 retired the only controller. A trial had restarted it during its outage, and `Sabotage` then counted it as another controller that was alive.
+- `STOPPED_JOINS` seed 4 waited for bills from a job that its own operator had stopped during a table's load. The job that starts from the savepoint must now write those bills.
+
+With only those two mended, both seeds pass at that commit.

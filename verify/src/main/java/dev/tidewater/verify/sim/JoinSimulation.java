@@ -20,6 +20,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +76,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         cluster.kafka()
                 .observe(new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove)));
         cluster.start();
-        loadTables(operator);
+        loadTables(operator, () -> false);
         operator.start();
         nemesis.start();
         // A table then seems to be at its end, and is not.
@@ -115,19 +116,25 @@ final class JoinSimulation extends Simulation implements SaveObserver {
 
     private void stopAndRestore() {
         SaveAndRestore jobs = new SaveAndRestore(world, scenario, cluster, this, true);
-        jobs.firstStorm(() -> loadTables(jobs.operator()));
+        jobs.firstStorm(() -> loadTables(jobs.operator(), jobs::isStoppedForGood));
         jobs.secondStorm(jobs.destroyAllButOneOf(jobs.savepoints()), cluster.job());
     }
 
-    /** A row that changes during the load is seen by every use, so the senders begin only after it. */
-    private void loadTables(Operator operator) {
+    /**
+     * A row that changes during the load is seen by every use, so the senders begin only after it.
+     *
+     * @param isStopped whether a savepoint has stopped the job, which leaves the rest of the backfill to the job that starts from it
+     */
+    private void loadTables(Operator operator, BooleanSupplier isStopped) {
         checker.promiseRows(cluster.startedAtLatestLevel());
         senders.backfill();
         patience.await("the backfill's bills", () -> {
             operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
             timeline().runFor(Timeline.SECONDS);
-            return checker.missing();
+            return isStopped.getAsBoolean() ? Optional.empty() : checker.missing();
         });
-        senders.start();
+        if (checker.missing().isEmpty()) {
+            senders.start();
+        }
     }
 }

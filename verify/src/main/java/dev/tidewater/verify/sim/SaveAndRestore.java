@@ -124,6 +124,10 @@ final class SaveAndRestore {
         saver.stop();
     }
 
+    boolean isStoppedForGood() {
+        return saver.isJobStoppedForGood();
+    }
+
     /** Whether the first job is stopped once the savepoint that is under way has ended. */
     boolean hasStopped() {
         if (stops) {

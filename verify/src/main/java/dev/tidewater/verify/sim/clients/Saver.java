@@ -92,6 +92,10 @@ public final class Saver {
         });
     }
 
+    public boolean isJobStoppedForGood() {
+        return jobStop.filter(Stop::isFinal).isPresent();
+    }
+
     public void onMove() {
         if (!stopped && dice.chance(0.1)) {
             loop.schedule(dice.uniform(0, 50 * Timeline.MILLIS), this::save);

@@ -184,9 +184,8 @@ final class Sabotage {
     }
 
     private void restart(Machine machine) {
-        boolean othersLeft = machine.workerId() == null
-                ? cluster.controllers().stream().anyMatch(Machine::alive)
-                : cluster.workers().stream().anyMatch(Machine::alive);
+        List<Machine> peers = machine.workerId() == null ? cluster.controllers() : cluster.workers();
+        boolean othersLeft = peers.stream().anyMatch(peer -> peer.alive() && !peer.equals(machine));
         if (othersLeft && dice.chance(0.2)) {
             machine.retire();
             return;
