@@ -99,6 +99,8 @@ final class Run {
     void loadHistory(boolean imported) throws InterruptedException {
         if (imported) {
             note("history: imported as a savepoint");
+        }
+        if (imported && options.shard.leads()) {
             announce("Waiting for the workers to copy the imported history");
             observer.await(
                     "the imported history to be copied",
@@ -237,7 +239,11 @@ final class Run {
 
     /** Gives an order within a disturbance. The time until shares are carried counts from the last one. */
     void order(int workers) throws InterruptedException {
-        provideWorkers(workers);
+        if (engine.lacksWorkers(workers)) {
+            note(
+                    "caveat: an order had to wait for new workers, since released ones had exited; more spares avoid that");
+            provideWorkers(workers);
+        }
         lastOrderMicros = WallClock.micros();
         engine.rescale(workers);
     }

@@ -5,6 +5,7 @@ import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
@@ -338,6 +339,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             return;
         }
         facilities.features().raiseTo(assignment.layout().featureLevel());
+        if (facilities.features().has(Feature.ZSTD)) {
+            ports.log().allowZstd();
+        }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());

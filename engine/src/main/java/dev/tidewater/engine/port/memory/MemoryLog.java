@@ -224,6 +224,9 @@ public class MemoryLog implements Log {
     }
 
     @Override
+    public void allowZstd() {}
+
+    @Override
     public Optional<String> throttling() {
         return Optional.empty();
     }
