@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.runtime;
 
+import java.lang.management.ManagementFactory;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import java.time.Duration;
@@ -61,6 +62,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public long idleNanos() {
         return idleNanos;
+    }
+
+    @Override
+    public long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

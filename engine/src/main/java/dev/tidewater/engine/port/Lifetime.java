@@ -62,6 +62,11 @@ public final class Lifetime {
         }
 
         @Override
+        public long cpuNanos() {
+            return outer.loop().cpuNanos();
+        }
+
+        @Override
         public Coroutine coroutine(Runnable code) {
             return outer.loop().coroutine(code);
         }

@@ -20,6 +20,11 @@ public interface Loop {
         return nanos();
     }
 
+    /** How much of {@link #nanos} it has run on a core. Only the loop's own thread may ask. */
+    default long cpuNanos() {
+        return nanos() - idleNanos();
+    }
+
     /** Time of day. It may jump. */
     long wallMillis();
 

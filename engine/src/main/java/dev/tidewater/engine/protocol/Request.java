@@ -37,12 +37,17 @@ public sealed interface Request {
             @Field(2) Slice slice,
             @Field(3) int position) implements OfSource {}
 
-    /** A piece of a run's file. Answered with {@link Response.Bytes}. */
+    /**
+     * A piece of a run's file. Answered with {@link Response.Bytes}.
+     *
+     * @param awaited whether the asker's events are late for want of it; only a hint
+     */
     @Case(4)
     record ReadRun(
             @Field(1) SstView layer,
             @Field(2) long position,
-            @Field(3) int length) implements OfSource {}
+            @Field(3) int length,
+            @Field(value = 310, optional = true) boolean awaited) implements OfSource {}
 
     /** Requests that only open paths, ahead of a plan. Answered with {@link Response.Ready}. */
     sealed interface BeforeMove extends Request {}

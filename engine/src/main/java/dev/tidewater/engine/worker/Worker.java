@@ -181,6 +181,7 @@ public final class Worker {
             then.accept(GracefulShutdown.Outcome.DRAINED);
         } else {
             farewell = new GracefulShutdown(ports.loop(), settings, current, patience, then);
+            current.leaveWithin(patience);
             farewell.watch();
         }
     }

@@ -315,6 +315,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         return !ranges.isEmpty() || workshop.committer().outputs().owesSuccessors();
     }
 
+    void leaveWithin(Duration patience) {
+        facilities.pacer().leaveWithin(patience);
+    }
+
     /** @see Committer#quit */
     void quit(Runnable onPublished) {
         workshop.committer().quit(onPublished);

@@ -53,12 +53,12 @@ public final class MigrationSource {
                                 state.openFetches().add(reply)));
             case Request.ReadSpan read ->
                 pacer.answer(
-                        MigrationThrottle.SPANS,
+                        CopyRank.SPANS,
                         pacer.usualBytes(),
                         () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
             case Request.ReadWorkingSet read ->
                 pacer.answer(
-                        MigrationThrottle.WORKING_SET,
+                        CopyRank.WORKING_SET,
                         pacer.usualBytes(),
                         () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
             case Request.ReadRun read
@@ -66,7 +66,7 @@ public final class MigrationSource {
                 reply.accept(
                         new Response.Declined("no copy of " + read.layer().run().name()));
             case Request.ReadRun read ->
-                pacer.answer(MigrationThrottle.RUNS, read.length(), () -> readRun(read, reply));
+                pacer.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> readRun(read, reply));
         }
     }
 
@@ -157,7 +157,7 @@ public final class MigrationSource {
                         () -> ports.disk().read(read.layer().run().name(), read.position(), read.length()),
                         result -> reply.accept(
                                 switch (result) {
-                                    case Result.Ok<byte[]>(byte[] bytes) -> new Response.Bytes(bytes);
+                                    case Result.Ok<byte[]>(byte[] bytes) -> new Response.Bytes(bytes, facilities.pacer().leavesInMillis());
                                     case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
                                 }));
     }

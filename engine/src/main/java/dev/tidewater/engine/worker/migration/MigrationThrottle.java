@@ -2,49 +2,48 @@ package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.storage.sst.SstView;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
-import java.util.function.IntSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
- * One node's budget for background transfer, sent and received together. Pieces take turns by rank, at the
- * {@link TransferRate}. {@link #treatmentOf} and {@link #giveOverdueAnswers} are the only exceptions.
+ * One node's budget for background transfer, sent and received together. Pieces take turns by {@link CopyRank}, at the
+ * {@link TransferRate}. {@link #hurryLostWorkingSets} and {@link #giveOverdueAnswers} are the only exceptions.
  *
  * <p>A rate that is too high builds a queue for as long as it takes to notice. So a node also limits what it has asked for
- * and not received, and the queue that it can cause is never longer than that.
+ * and not received.
  */
 public final class MigrationThrottle {
-    /** Ranks: the lowest goes first. */
-    static final int LOST_WORKING_SET = -1;
+    /** A busy loop comes to its timers late, and the copy may make up for that much. */
+    private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
-    static final int WORKING_SET = 0;
-
-    static final int SPANS = 1;
-    static final int RUNS = 2;
-
-    private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long BURST_NANOS = Duration.ofMillis(2).toNanos();
     private static final double SECONDS_IN_FLIGHT = 0.02;
+
+    /** The move's pace must be within reach though sources are busy, and so slow to answer. */
+    private static final double SECONDS_IN_FLIGHT_AT_PACE = 0.06;
+
     private static final int LEAST_PIECES_IN_FLIGHT = 2;
-    private static final long FAR_BEHIND_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** The part of a move's deadline for which it may stand aside. */
-    private static final int DEADLINES_PER_ALLOWANCE = 5;
+    /** A piece that takes longer is waiting at a source that yields, and must not keep other sources from being asked. */
+    private static final long MAX_FLIGHT_NANOS = Duration.ofMillis(100).toNanos();
 
-    private enum Treatment {
-        AT_ONCE,
-        IN_TURN,
-        NOT_NOW
+    /** @param rank as of the last tick */
+    private record Turn(
+            CopyRank rank, Supplier<CopyRank> rankNow, long serial, long sinceNanos, int bytes, Runnable action) {
+        static final Comparator<Turn> ORDER = Comparator.comparing(Turn::rank).thenComparingLong(Turn::serial);
+
+        Turn rankedAgain() {
+            return new Turn(rankNow.get(), rankNow, serial, sinceNanos, bytes, action);
+        }
     }
 
-    /** @param rank as it was when it joined the queue */
-    private record Turn(int rank, IntSupplier rankNow, long serial, long sinceNanos, int bytes, Runnable action) {
-        static final Comparator<Turn> ORDER =
-                Comparator.comparingInt(Turn::rank).thenComparingLong(Turn::serial);
-    }
+    private record Flight(long sinceNanos, int bytes) {}
 
     /** Asks a peer for a piece, and runs {@code ended} once, when no answer is on its way any more. */
     interface Ask {
@@ -53,79 +52,50 @@ public final class MigrationThrottle {
 
     private final Loop loop;
     private final Settings settings;
+    private final MovePace pace;
+    private final CommitDelay commits = new CommitDelay();
     private final TransferRate rate;
+
     /** Apart from the asks, or two nodes that asked each other for all that they may would never answer. */
     private final PriorityQueue<Turn> answers = new PriorityQueue<>(Turn.ORDER);
 
     private final PriorityQueue<Turn> asks = new PriorityQueue<>(Turn.ORDER);
-    private long bytesInFlight;
-    private int workingSetAsks;
+    private final Map<Long, Flight> flights = new HashMap<>();
+    private LoadWindow window;
     private long nextSerial;
     private boolean scheduled;
     private long freeAtNanos;
     private long hurryUntilNanos;
-    private long asideUntilNanos;
-    private long stoodAsideNanos;
-    private long moveBytes;
-    private long moveStartNanos;
-
-    private long windowStartNanos;
-    private long idleAtWindowStartNanos;
-    private long windowBytes;
-    private boolean windowHadCommit;
-    private boolean windowHadWorkingSet;
     private long recentBytesPerSecond;
+    private Optional<Long> leavesAtNanos = Optional.empty();
 
     MigrationThrottle(Loop loop, Settings settings) {
         this.loop = loop;
         this.settings = settings;
-        this.rate = new TransferRate(settings);
-        this.windowStartNanos = loop.nanos();
-        this.idleAtWindowStartNanos = loop.idleNanos();
+        this.pace = new MovePace(settings);
+        this.rate = new TransferRate(settings, pace, commits);
+        this.window = new LoadWindow(loop);
         this.freeAtNanos = loop.nanos();
         this.hurryUntilNanos = loop.nanos();
-        this.asideUntilNanos = loop.nanos();
-    }
-
-    /** Smaller runs are newer and hotter. */
-    static int rankOf(SstView layer) {
-        return RUNS + Long.SIZE - Long.numberOfLeadingZeros(layer.bytes());
     }
 
     public void onCommit(long latencyNanos) {
-        windowHadCommit = true;
-        rate.onCommit(latencyNanos);
+        commits.onCommit(latencyNanos);
     }
 
-    /**
-     * Hears how long a range's next event has waited.
-     *
-     * @param couldRun whether it was waiting for the loop or a quick miss, rather than for the transfer itself
-     */
-    public void onQueueing(long nanos, boolean couldRun) {
-        if (couldRun) {
-            rate.onQueueing(nanos);
-        }
-        // A small move is better got over with, since misses are quicker once it has landed.
-        if (nanos > FAR_BEHIND_NANOS
-                && moveBytes > settings.snapshotJournalBytes()
-                && stoodAsideNanos < settings.moveDeadline().toNanos() / DEADLINES_PER_ALLOWANCE) {
-            long untilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
-            stoodAsideNanos += untilNanos - Math.max(asideUntilNanos, loop.nanos());
-            asideUntilNanos = untilNanos;
-        }
+    /** Hears how long ago a range's next event was read. */
+    public void onEventWaiting(long ageNanos) {
+        window.onEventWaiting(ageNanos);
     }
 
-    /** Whether events are so far behind that, for now, even the deadline's rate would only keep them from catching up. */
-    boolean isStandingAside() {
-        return loop.nanos() < asideUntilNanos;
+    /** Says that this node exits after so long, whatever it has yet to send. */
+    public void leaveWithin(Duration patience) {
+        leavesAtNanos = Optional.of(loop.nanos() + patience.toNanos());
     }
 
     /** Whether a move's first seconds leave no time for work that can wait, such as merges and prefetches. */
     public boolean isPressed() {
-        return moveBytes > 0
-                && loop.nanos() - moveStartNanos < TransferRate.graceNanos(settings)
-                && !rate.hasTimeToSpare();
+        return pace.isInGrace(loop.nanos()) && !rate.hasTimeToSpare();
     }
 
     /**
@@ -133,26 +103,20 @@ public final class MigrationThrottle {
      * @param commitInFlightNanos the age of the commit in flight: in the worst queues none finishes within a window
      */
     public void tick(long bytesToMove, long commitInFlightNanos) {
-        moveStartNanos = moveBytes == 0 ? loop.nanos() : moveStartNanos;
-        moveBytes = bytesToMove == 0 ? 0 : Math.max(moveBytes, bytesToMove);
-        stoodAsideNanos = bytesToMove == 0 ? 0 : stoodAsideNanos;
-        long elapsedNanos = loop.nanos() - windowStartNanos;
-        if (elapsedNanos >= WINDOW_NANOS) {
-            if (!windowHadCommit && commitInFlightNanos >= elapsedNanos) {
-                rate.onCommit(commitInFlightNanos);
+        leavesAtNanos.ifPresent(pace::onSourceLeaving);
+        pace.update(bytesToMove, loop.nanos());
+        if (window.isOver()) {
+            if (!commits.windowHasCommit() && commitInFlightNanos >= window.nanos()) {
+                commits.onCommit(commitInFlightNanos);
             }
-            recentBytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
-            rate.onIdle((double) (loop.idleNanos() - idleAtWindowStartNanos) / elapsedNanos);
-            rate.setSparesMisses(workingSetAsks > 0 || windowHadWorkingSet);
-            idleAtWindowStartNanos = loop.idleNanos();
-            rate.endWindow((double) recentBytesPerSecond, demand(), bytesToMove, loop.nanos() - moveStartNanos);
-            windowStartNanos += elapsedNanos;
-            windowBytes = 0;
-            windowHadCommit = false;
-            windowHadWorkingSet = false;
-            giveOverdueAnswers();
-            scheduleTurn();
+            recentBytesPerSecond = (long) window.bytesPerSecond();
+            rate.endWindow(window, !asks.isEmpty() || !answers.isEmpty());
+            window = new LoadWindow(loop);
         }
+        flights.values().removeIf(flight -> loop.nanos() - flight.sinceNanos() > MAX_FLIGHT_NANOS);
+        rankAgain();
+        giveOverdueAnswers();
+        scheduleTurn();
     }
 
     public long recentBytesPerSecond() {
@@ -164,84 +128,79 @@ public final class MigrationThrottle {
         return settings.transferChunkBytes();
     }
 
+    /** Whether an event of this age that waits for a miss is late for that reason, and not because the loop is full. */
+    boolean isLateForState(long ageNanos) {
+        return window.isLateForState(ageNanos);
+    }
+
+    Optional<Long> leavesInMillis() {
+        return leavesAtNanos.map(at -> TimeUnit.NANOSECONDS.toMillis(at - loop.nanos()));
+    }
+
+    void onSourceLeaving(long inMillis) {
+        pace.onSourceLeaving(loop.nanos() + TimeUnit.MILLISECONDS.toNanos(inMillis));
+    }
+
     /** Says that events are waiting for what a lost owner had, so that for a moment that is not paced. */
-    void hurry() {
+    void hurryLostWorkingSets() {
         hurryUntilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
-        List<Turn> awaited = asks.stream()
-                .filter(turn -> isHurried(turn.rankNow().getAsInt()))
-                .sorted(Turn.ORDER)
-                .toList();
-        asks.removeAll(awaited);
-        awaited.forEach(turn -> turn.action().run());
     }
 
-    boolean isHurried(int rank) {
-        return treatmentOf(rank) == Treatment.AT_ONCE;
+    boolean isUnpaced(CopyRank rank) {
+        return rank.kind() == CopyRank.Kind.LOST_WORKING_SET && loop.nanos() < hurryUntilNanos;
     }
 
-    void answer(int rank, int bytes, Runnable action) {
-        windowHadWorkingSet |= rank == WORKING_SET;
+    void answer(CopyRank rank, int bytes, Runnable action) {
         answers.add(new Turn(rank, () -> rank, nextSerial++, loop.nanos(), bytes, action));
         scheduleTurn();
     }
 
-    void ask(int rank, int bytes, Ask ask) {
-        ask(() -> rank, bytes, ask);
-    }
-
-    /** For a piece whose rank can change while it waits, as when its source is lost and events begin to wait for it. */
-    void ask(IntSupplier rankNow, int bytes, Ask ask) {
-        int rank = rankNow.getAsInt();
-        workingSetAsks += rank == WORKING_SET ? 1 : 0;
-        Runnable send = () -> {
-            bytesInFlight += bytes;
+    /** @param rank can change while the piece waits, as when its source is lost or events begin to wait for it */
+    void ask(Supplier<CopyRank> rank, int bytes, Ask ask) {
+        long serial = nextSerial++;
+        enqueue(new Turn(rank.get(), rank, serial, loop.nanos(), bytes, () -> {
+            flights.put(serial, new Flight(loop.nanos(), bytes));
             ask.send(() -> {
-                bytesInFlight -= bytes;
-                workingSetAsks -= rank == WORKING_SET ? 1 : 0;
+                flights.remove(serial);
                 scheduleTurn();
             });
-        };
-        if (isHurried(rank)) {
-            loop.schedule(0, send);
+        }));
+        scheduleTurn();
+    }
+
+    private void enqueue(Turn ask) {
+        if (isUnpaced(ask.rank())) {
+            loop.schedule(0, ask.action());
         } else {
-            asks.add(new Turn(rank, rankNow, nextSerial++, loop.nanos(), bytes, send));
-            scheduleTurn();
+            asks.add(ask);
         }
     }
 
-    /** Events come first: what they are waiting for is asked for at once, and what would delay them is not asked for. */
-    private Treatment treatmentOf(int rank) {
-        if (rank == LOST_WORKING_SET && loop.nanos() < hurryUntilNanos) {
-            return Treatment.AT_ONCE;
-        }
-        return rank >= RUNS && isStandingAside() ? Treatment.NOT_NOW : Treatment.IN_TURN;
-    }
-
-    private TransferRate.Demand demand() {
-        if (!asks.isEmpty()) {
-            return TransferRate.Demand.WAITING_TO_ASK;
-        }
-        return moveBytes == 0 && windowBytes == 0 && answers.isEmpty()
-                ? TransferRate.Demand.NONE
-                : TransferRate.Demand.SOME;
+    private void rankAgain() {
+        List<Turn> waiting = asks.stream().sorted(Turn.ORDER).toList();
+        asks.clear();
+        waiting.forEach(turn -> enqueue(turn.rankedAgain()));
     }
 
     private void scheduleTurn() {
-        if (!scheduled && !rate.isPaused() && !nextQueue().isEmpty()) {
+        if (!scheduled && !nextQueue().isEmpty()) {
             scheduled = true;
             loop.schedule(Math.max(0, freeAtNanos - loop.nanos()), this::takeTurn);
         }
     }
 
     private PriorityQueue<Turn> nextQueue() {
-        double mostInFlight =
-                Math.max(LEAST_PIECES_IN_FLIGHT * usualBytes(), rate.bytesPerSecond() * SECONDS_IN_FLIGHT);
-        boolean mayAsk = !asks.isEmpty()
-                && treatmentOf(asks.element().rank()) != Treatment.NOT_NOW
-                && bytesInFlight < mostInFlight;
+        boolean mayAsk = !asks.isEmpty() && hasRoomInFlight();
         return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
                 ? asks
                 : answers;
+    }
+
+    private boolean hasRoomInFlight() {
+        long bytes = flights.values().stream().mapToLong(Flight::bytes).sum();
+        return bytes < (long) LEAST_PIECES_IN_FLIGHT * usualBytes()
+                || bytes < SECONDS_IN_FLIGHT * rate.bytesPerSecond()
+                || bytes < SECONDS_IN_FLIGHT_AT_PACE * Math.min(rate.bytesPerSecond(), pace.wanted());
     }
 
     private void takeTurn() {
@@ -256,7 +215,10 @@ public final class MigrationThrottle {
     private void take(Turn turn) {
         freeAtNanos =
                 Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / rate.bytesPerSecond());
-        windowBytes += turn.bytes();
+        window.onTransferred(turn.bytes());
+        if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
+            window.onCopyAwaited();
+        }
         turn.action().run();
     }
 

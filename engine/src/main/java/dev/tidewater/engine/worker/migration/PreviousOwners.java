@@ -79,9 +79,9 @@ final class PreviousOwners {
 
     /** Asks for one piece of a background transfer, whose size is not known, when the pacer allows. */
     <T extends Response> void askPaced(
-            int rank, Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
+            CopyRank rank, Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
         MigrationThrottle pacer = facilities.pacer();
-        pacer.ask(rank, pacer.usualBytes(), ended -> askInBulk(source, request, answer, ended, then));
+        pacer.ask(() -> rank, pacer.usualBytes(), ended -> askInBulk(source, request, answer, ended, then));
     }
 
     /**

@@ -114,7 +114,7 @@ public final class RangeState {
     }
 
     /** Whether its misses have somewhere quick to go. If not, its events are waiting for the transfer, not behind it. */
-    public boolean isServed() {
+    private boolean isServed() {
         return local || sources.predecessors().findAny().isPresent();
     }
 
@@ -144,6 +144,15 @@ public final class RangeState {
         sources.update(grant);
     }
 
+    /** Hears that the range's next event, which was read so long ago, is waiting for a miss. */
+    public void onEventWaiting(long ageNanos) {
+        // A working set or a span that is on its way ends misses much sooner than the files would, and needs their time.
+        boolean onlyFilesHelp = workingSet.isDone() && parkedLoads.isEmpty() && !isAboutToHaveWorkingSet();
+        if (!local && onlyFilesHelp && facilities.pacer().isLateForState(ageNanos)) {
+            runs.hurry();
+        }
+    }
+
     /** Starts whatever background work is due. */
     public void tick() {
         releaseSpansIfDone();
@@ -153,7 +162,7 @@ public final class RangeState {
         local = lineage.isLocal();
         landed |= local && workingSet.isDone();
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
-            facilities.pacer().hurry();
+            facilities.pacer().hurryLostWorkingSets();
         }
         restore.startIfReady();
         List<Runnable> parked = parkedLoads;
@@ -164,7 +173,7 @@ public final class RangeState {
                 upkeep.dropWorkingSets();
             }
             runs.resume();
-            if (!facilities.pacer().isStandingAside() && !facilities.pacer().isPressed()) {
+            if (!facilities.pacer().isPressed()) {
                 upkeep.mergeIfDue();
             }
         }

@@ -171,7 +171,7 @@ final class SpanCopy {
             return;
         }
         Request.ReadSpan request = new Request.ReadSpan(span, fromCommit);
-        sources.askPaced(MigrationThrottle.SPANS, source, request, Response.Sections.class, answer -> {
+        sources.askPaced(CopyRank.SPANS, source, request, Response.Sections.class, answer -> {
             if (answer.isEmpty()) {
                 replay(span, arrive);
                 return;

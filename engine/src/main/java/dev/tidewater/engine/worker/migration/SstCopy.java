@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
+import java.time.Duration;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -44,6 +45,7 @@ final class SstCopy {
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
 
     private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
+    private static final long AWAITED_NANOS = Duration.ofMillis(250).toNanos();
 
     private final TermContext facilities;
     private final PreviousOwners sources;
@@ -56,6 +58,10 @@ final class SstCopy {
 
     private final List<LayerCopy> current = new ArrayList<>();
     private boolean stopped;
+    private long awaitedUntilNanos = Long.MIN_VALUE;
+
+    /** As of the last {@link #resume}. */
+    private long lastBytesLeft;
 
     SstCopy(TermContext facilities, PreviousOwners sources, RangeManifest lineage, WorkingSetRestore restore) {
         this.facilities = facilities;
@@ -65,7 +71,13 @@ final class SstCopy {
         this.backoff = new Backoff(facilities.ports().loop());
     }
 
+    /** Says that events are late because their misses have far to go, which only this copy can end. */
+    void hurry() {
+        awaitedUntilNanos = facilities.ports().loop().nanos() + AWAITED_NANOS;
+    }
+
     void resume() {
+        lastBytesLeft = bytesLeft();
         if (current.isEmpty()) {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
@@ -111,6 +123,10 @@ final class SstCopy {
 
     Optional<String> problem() {
         return backoff.problem().map(why -> "cannot copy a run: " + why);
+    }
+
+    private boolean isAwaited() {
+        return facilities.ports().loop().nanos() < awaitedUntilNanos;
     }
 
     private Stream<SstView> missing() {
@@ -224,7 +240,7 @@ final class SstCopy {
         }
 
         private Tasks.Kind kindOfTask() {
-            return facilities.pacer().isHurried(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+            return facilities.pacer().isUnpaced(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         }
 
         private int chunkBytes() {
@@ -272,8 +288,8 @@ final class SstCopy {
                             || (layer.run().family() == ColumnFamily.VALUES && layer.bytes() <= fewBytes));
         }
 
-        private int rank() {
-            return isLostWorkingSet() ? MigrationThrottle.LOST_WORKING_SET : MigrationThrottle.rankOf(layer);
+        private CopyRank rank() {
+            return isLostWorkingSet() ? CopyRank.LOST_WORKING_SET : CopyRank.ofFiles(isAwaited(), lastBytesLeft);
         }
 
         /** Events will ask for their keys' values, and for entries that were read or written lately. */
@@ -290,8 +306,9 @@ final class SstCopy {
         }
 
         private void fromSource(Source source, Extent piece, Sequel sequel, Runnable answered) {
-            Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length());
+            Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length(), isAwaited());
             sources.askInBulk(source, request, Response.Bytes.class, answered, answer -> {
+                answer.flatMap(Response.Bytes::leavesInMillis).ifPresent(facilities.pacer()::onSourceLeaving);
                 if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
                     // Another copy may be good, and there is no reason to wait before asking for it.
                     write(piece, sequel, () -> answer.get().bytes(), why -> {

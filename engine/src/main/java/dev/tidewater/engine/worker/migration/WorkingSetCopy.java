@@ -55,7 +55,7 @@ final class WorkingSetCopy {
             return;
         }
         Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position);
-        sources.askPaced(MigrationThrottle.WORKING_SET, source, request, Response.WorkingSet.class, answer -> {
+        sources.askPaced(CopyRank.WORKING_SET, source, request, Response.WorkingSet.class, answer -> {
             failed |= answer.isEmpty();
             answer.ifPresent(piece -> piece.packedKeys().forEach(this::take));
             pull(source, answer.map(Response.WorkingSet::nextPosition).orElse(-1));

@@ -183,9 +183,11 @@ public final class RangeProcessor {
             workshop.stages().joins().wantProgress();
         }
         if (!input.isEmpty() && !blockage.isBlocked()) {
-            workshop.facilities()
-                    .pacer()
-                    .onQueueing(loop.nanos() - input.headBatch().readNanos(), state.isServed());
+            long ageNanos = loop.nanos() - input.headBatch().readNanos();
+            workshop.facilities().pacer().onEventWaiting(ageNanos);
+            if (waitsFor().equals(Optional.of(Wait.STATE))) {
+                state.onEventWaiting(ageNanos);
+            }
         }
     }
 

@@ -10,7 +10,8 @@ package dev.tidewater.engine.worker.task;
  * therefore goes before all others.
  *
  * <p>That is one turn in half a second, and on a full worker the ranges that keep up would take all the rest. So a backlog
- * whose records have waited as long goes first in every third step.
+ * whose records have waited as long goes first in every third step. In half of those steps that is the backlog which has
+ * gone longest without a turn, so that none stands still while another works through a long read.
  */
 final class TaskPriority {
     private static final int STEPS_PER_BACKLOG_TURN = 3;
@@ -33,7 +34,8 @@ final class TaskPriority {
     /** @param read the serial number of the read that the range's next record came in */
     long placeInBacklog(long nowNanos, int step, long read, long readNanos) {
         boolean goesFirst = step % STEPS_PER_BACKLOG_TURN == 0 && nowNanos - readNanos > MAX_WAIT_NANOS;
-        return unlessLeftOut(nowNanos, goesFirst ? Long.MIN_VALUE + read : read);
+        long order = step % (2 * STEPS_PER_BACKLOG_TURN) == 0 ? read : takenNanos - nowNanos;
+        return unlessLeftOut(nowNanos, goesFirst ? Long.MIN_VALUE / 2 + order : read);
     }
 
     private long unlessLeftOut(long nowNanos, long place) {

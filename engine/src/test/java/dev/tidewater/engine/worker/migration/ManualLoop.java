@@ -8,6 +8,7 @@ public final class ManualLoop implements Loop {
     private final TreeMap<Long, Runnable> due = new TreeMap<>();
     private long now;
     private long busyNanos;
+    private long waitedNanos;
 
     /** Returns whether there was anything to run. */
     boolean runNext() {
@@ -43,6 +44,16 @@ public final class ManualLoop implements Loop {
     /** Says that the loop has worked for part of the time that has passed. */
     void wasBusyFor(long nanos) {
         busyNanos += nanos;
+    }
+
+    /** Says that for part of its busy time the loop did not run. */
+    void waitedForACore(long nanos) {
+        waitedNanos += nanos;
+    }
+
+    @Override
+    public long cpuNanos() {
+        return busyNanos - waitedNanos;
     }
 
     @Override

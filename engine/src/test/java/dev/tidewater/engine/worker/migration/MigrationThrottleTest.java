@@ -14,10 +14,13 @@ class MigrationThrottleTest {
     private static final long MILLI = 1_000_000;
     private static final int PIECE_BYTES = Settings.DEFAULTS.transferChunkBytes();
     private static final int SECONDS = 30;
+    private static final long LARGE_MOVE_BYTES = 6L << 30;
 
     private final ManualLoop loop = new ManualLoop();
     private final Random random = new Random(1);
     private final MigrationThrottle pacer = new MigrationThrottle(loop, Settings.DEFAULTS);
+    private CopyRank rank = CopyRank.ofFiles(false, 0);
+    private boolean overloaded = true;
     private long linkFreeAt;
     private long longestQueue;
     private long movedBytes;
@@ -83,9 +86,9 @@ class MigrationThrottleTest {
     void aPieceIsAnsweredBeforeItsAskerGivesUpThoughOthersAlwaysGoFirst() {
         work(0.9, 0, 0);
         for (int piece = 0; piece < 8; piece++) {
-            answerAgainAndAgain(MigrationThrottle.RUNS, () -> {});
+            answerAgainAndAgain(CopyRank.SPANS, () -> {});
         }
-        pacer.answer(MigrationThrottle.RUNS + 1, PIECE_BYTES, () -> movedBytes++);
+        pacer.answer(rank, PIECE_BYTES, () -> movedBytes++);
         tickFor(4, 1 << 30);
         assertThat(movedBytes).isOne();
         assertThat(loop.nanos())
@@ -93,73 +96,139 @@ class MigrationThrottleTest {
     }
 
     @Test
-    void aPieceThatStandsAsideGoesAtOnceWhenItsSourceIsLostAndEventsWaitForIt() {
-        int[] rank = {MigrationThrottle.RUNS};
+    void aQueuedPieceGoesAtOnceWhenItsSourceIsLostAndEventsWaitForIt() {
+        for (int piece = 0; piece < 64; piece++) {
+            pacer.ask(() -> CopyRank.SPANS, PIECE_BYTES, ended -> {});
+        }
+        pacer.ask(() -> rank, PIECE_BYTES, ended -> movedBytes++);
+        pacer.hurryLostWorkingSets();
         pacer.tick(1 << 30, 0);
-        pacer.onQueueing(1000 * MILLI, true);
-        pacer.ask(() -> rank[0], PIECE_BYTES, ended -> movedBytes++);
-        pacer.hurry();
-        loop.runFor(10 * MILLI);
+        loop.runFor(50 * MILLI);
         assertThat(movedBytes).isZero();
 
-        rank[0] = MigrationThrottle.LOST_WORKING_SET;
-        pacer.hurry();
+        rank = CopyRank.LOST_WORKING_SET;
+        pacer.hurryLostWorkingSets();
+        pacer.tick(1 << 30, 0);
+        loop.runFor(MILLI);
         assertThat(movedBytes).isOne();
-    }
-
-    @Test
-    void aWorkingSetIsNotSlowedForAFullLoop() {
-        work(0.9, 0, 0);
-        answerAgainAndAgain(MigrationThrottle.WORKING_SET, () -> movedBytes += PIECE_BYTES);
-        tickFor(5, 1 << 30);
-        assertThat(movedBytes / 1e6 / 5).isGreaterThan(18);
     }
 
     @Test
     void answersGoOutWhileAsksWaitForTheirOwn() {
         for (int piece = 0; piece < 64; piece++) {
-            pacer.ask(MigrationThrottle.WORKING_SET, PIECE_BYTES, ended -> {});
+            pacer.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> {});
         }
-        pacer.answer(MigrationThrottle.RUNS, PIECE_BYTES, () -> movedBytes++);
+        pacer.answer(rank, PIECE_BYTES, () -> movedBytes++);
         loop.runFor(1000 * MILLI);
         assertThat(movedBytes).isOne();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void runsStandAsideForEventsThatAreFarBehindForAFifthOfTheDeadlineAtMost(boolean couldRun) {
-        pacer.tick(1 << 30, 0);
-        pacer.onQueueing(1000 * MILLI, couldRun);
-        pull(120, 1);
-        while (movedBytes == 0) {
-            loop.runFor(Settings.DEFAULTS.tickInterval().toNanos());
-            pacer.onQueueing(1000 * MILLI, couldRun);
-            pacer.tick(1 << 30, 0);
-            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos() / 5 + 1000 * MILLI);
-        }
-        assertThat(loop.nanos()).isGreaterThan(5000 * MILLI);
+    void theCopyYieldsToLateEventsOnAFullCoreWhateverItsDeadlineAndResumesAfterwards(boolean isSource) {
+        transfer(isSource);
+        tickFor(100, LARGE_MOVE_BYTES);
+
+        overload(0.3);
+        tickFor(1, LARGE_MOVE_BYTES);
+        assertThat(megabytesPerSecondOver(100)).isBetween(3.0, 5.0);
+
+        overloaded = false;
+        tickFor(1, LARGE_MOVE_BYTES);
+        assertThat(megabytesPerSecondOver(1)).isGreaterThan(40);
     }
 
     @Test
-    void runsStandAsideForEventsThatAreFarBehindButStillEndByTheDeadline() {
-        long moveBytes = 6L << 30;
-        pacer.tick(moveBytes, 0);
-        pacer.onQueueing(1000 * MILLI, true);
+    void aFullLoopThatHasACoreToItselfDoesNotSlowTheCopy() {
+        transfer(false);
+        overload(0);
+        tickFor(15, LARGE_MOVE_BYTES);
+
+        assertThat(megabytesPerSecondOver(5)).isGreaterThan(45);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCopyThatEventsWaitForHurriesFromAMovesFirstSecond(boolean isSource) {
+        work(0.7, 0, 0);
+        rank = CopyRank.ofFiles(true, 0);
+        transfer(isSource);
+
+        assertThat(megabytesPerSecondOver(1)).isGreaterThan(100);
+    }
+
+    @Test
+    void theDeadlineOfASourceThatExitsOutranksEventsIfItCanBeMet() {
+        transfer(false);
+        overload(0.3);
+        pacer.onSourceLeaving(120_000);
+        assertThat(megabytesPerSecondOver(5)).isGreaterThan(50);
+
+        pacer.onSourceLeaving(10_000);
+        tickFor(1, LARGE_MOVE_BYTES);
+        assertThat(megabytesPerSecondOver(5)).isLessThan(5);
+    }
+
+    @Test
+    void theLastTenthOfAMoveIsNoSlowerThanTheRestThoughAnswersAreSlow() {
+        work(0.7, 0, 0);
         for (int piece = 0; piece < 64; piece++) {
-            pull(120, 1);
+            pull(1000, 50);
         }
-        while (movedBytes < moveBytes) {
-            loop.runFor(Settings.DEFAULTS.tickInterval().toNanos());
-            pacer.onQueueing(1000 * MILLI, true);
-            pacer.tick(Math.max(0, moveBytes - movedBytes), 0);
-            assertThat(movedBytes == 0 || loop.nanos() > 5000 * MILLI).isTrue();
-            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos());
+        long nineTenthsNanos = moveUntil(LARGE_MOVE_BYTES / 10 * 9);
+        long allNanos = moveUntil(LARGE_MOVE_BYTES);
+
+        assertThat(allNanos - nineTenthsNanos).isLessThan(allNanos / 10);
+        assertThat(allNanos).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos());
+    }
+
+    @Test
+    void aSourceThatKeepsPiecesWaitingDoesNotHoldUpTheOthers() {
+        for (int piece = 0; piece < 8; piece++) {
+            pacer.ask(() -> rank, PIECE_BYTES, ended -> {});
+        }
+        transfer(false);
+
+        assertThat(megabytesPerSecondOver(2)).isGreaterThan(10);
+    }
+
+    private void transfer(boolean isSource) {
+        for (int piece = 0; piece < 16; piece++) {
+            if (isSource) {
+                answerAgainAndAgain(rank, () -> movedBytes += PIECE_BYTES);
+            } else {
+                pull(1000, 1);
+            }
+        }
+    }
+
+    private long moveUntil(long bytes) {
+        while (movedBytes < bytes) {
+            pacer.tick(LARGE_MOVE_BYTES - movedBytes, 0);
+            loop.runFor(50 * MILLI);
+        }
+        return loop.nanos();
+    }
+
+    private double megabytesPerSecondOver(int seconds) {
+        long before = movedBytes;
+        tickFor(seconds, LARGE_MOVE_BYTES);
+        return (movedBytes - before) / 1e6 / seconds;
+    }
+
+    /** Keeps the loop from being idle and events late, for as long as {@link #overloaded} stays set. */
+    private void overload(double shareWithoutACore) {
+        if (overloaded) {
+            loop.wasBusyFor(MILLI);
+            loop.waitedForACore((long) (shareWithoutACore * MILLI));
+            pacer.onEventWaiting(1000 * MILLI);
+            loop.schedule(MILLI, () -> overload(shareWithoutACore));
         }
     }
 
     private void pull(int megabytesPerSecond, int answerMillis) {
         pacer.ask(
-                MigrationThrottle.RUNS,
+                () -> rank,
                 PIECE_BYTES,
                 ended -> loop.schedule(answerMillis * MILLI, () -> {
                     linkFreeAt = Math.max(linkFreeAt, loop.nanos()) + PIECE_BYTES * 1000L / megabytesPerSecond;
@@ -172,10 +241,10 @@ class MigrationThrottleTest {
                 }));
     }
 
-    private void answerAgainAndAgain(int rank, Runnable onAnswered) {
+    private void answerAgainAndAgain(CopyRank rank, Runnable onAnswered) {
         pacer.answer(rank, PIECE_BYTES, () -> {
             onAnswered.run();
-            answerAgainAndAgain(rank, onAnswered);
+            loop.schedule(10 * MILLI, () -> answerAgainAndAgain(rank, onAnswered));
         });
     }
 

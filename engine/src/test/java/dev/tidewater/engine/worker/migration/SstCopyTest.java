@@ -243,7 +243,7 @@ class SstCopyTest implements Tasks, Network {
         this.<Response>submit(
                 Kind.UPKEEP,
                 () -> held.get(peer).covers(read.layer().slice())
-                        ? new Response.Bytes(sourceDisk.read("run", read.position(), read.length()))
+                        ? new Response.Bytes(sourceDisk.read("run", read.position(), read.length()), Optional.empty())
                         : new Response.Declined("no copy"),
                 result -> listener.onMessage(
                         Message.FORMAT.encode(new Message.Reply(call.id(), ((Result.Ok<Response>) result).value()))));

@@ -38,6 +38,19 @@ class TaskPriorityTest {
     }
 
     @Test
+    void noBacklogStandsStillWhileAnOlderOneWorksThroughItsRead() {
+        int turnsOfSecond = 0;
+        for (int step = 0; step < 600; step++) {
+            long now = (1000 + step) * MILLIS;
+            boolean isSeconds = second.placeInBacklog(now, step, 2, 0) < first.placeInBacklog(now, step, 1, 0);
+            (isSeconds ? second : first).onTaken(now);
+            turnsOfSecond += isSeconds ? 1 : 0;
+        }
+
+        assertThat(turnsOfSecond).isBetween(95, 105);
+    }
+
+    @Test
     void aBacklogThatWasReadLongAgoGoesFirstInEveryThirdStep() {
         long now = 600 * MILLIS;
         first.onTaken(now);
