@@ -16,7 +16,8 @@ import java.util.Optional;
 
 /** Everything that crosses the network. */
 public sealed interface Message {
-    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 9);
+    /** Builds that differ in this version cannot be upgraded a node at a time. Gate a change on a {@link Feature} instead. */
+    WireFormat<Message> FORMAT = WireFormat.sent(Message.class, 9);
 
     /**
      * The sender's job, on all that a controller would otherwise take from anybody. A client that is no node
@@ -238,6 +239,7 @@ public sealed interface Message {
      * @param sinceFenceMillis how long ago, at least, an owner was last fenced, if one may have been
      * @param trust empty if there is nothing to say
      * @param pendingOutputs its own, and those of its ranges' earlier owners
+     * @param outputScope the partitions that it may publish to, or empty for all
      */
     @Case(7)
     record Assignment(
@@ -254,7 +256,8 @@ public sealed interface Message {
             @Field(60) Optional<Long> sinceFenceMillis,
             @Field(111) Optional<Trust> trust,
             @Field(115) List<HeldRecord> heldRecords,
-            @Field(260) List<PendingOutputs> pendingOutputs)
+            @Field(260) List<PendingOutputs> pendingOutputs,
+            @Field(261) Optional<PartitionSet> outputScope)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */
