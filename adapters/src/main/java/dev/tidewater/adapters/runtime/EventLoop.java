@@ -1,8 +1,8 @@
 package dev.tidewater.adapters.runtime;
 
-import java.lang.management.ManagementFactory;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;

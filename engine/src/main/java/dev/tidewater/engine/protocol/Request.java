@@ -47,7 +47,8 @@ public sealed interface Request {
             @Field(1) SstView layer,
             @Field(2) long position,
             @Field(3) int length,
-            @Field(value = 310, optional = true) boolean awaited) implements OfSource {}
+            @Field(value = 310, optional = true) boolean awaited)
+            implements OfSource {}
 
     /** Requests that only open paths, ahead of a plan. Answered with {@link Response.Ready}. */
     sealed interface BeforeMove extends Request {}

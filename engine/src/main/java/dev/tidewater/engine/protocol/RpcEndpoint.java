@@ -205,7 +205,7 @@ public final class RpcEndpoint implements Network.Listener {
             default -> Lane.URGENT;
         };
         int payloadBytes = switch (response) {
-            case Response.Bytes(byte[] bytes, _) -> bytes.length;
+            case Response.Bytes piece -> piece.bytes().length;
             case Response.Value(ReadAnswer answer) -> answer.bytes();
             default -> 0;
         };

@@ -159,7 +159,9 @@ public final class MigrationSource {
                         () -> ports.disk().read(read.layer().run().name(), read.position(), read.length()),
                         result -> reply.accept(
                                 switch (result) {
-                                    case Result.Ok<byte[]>(byte[] bytes) -> new Response.Bytes(bytes, facilities.pacer().leavesInMillis());
+                                    case Result.Ok<byte[]>(byte[] bytes) ->
+                                        new Response.Bytes(
+                                                bytes, facilities.pacer().leavesInMillis());
                                     case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
                                 }));
     }

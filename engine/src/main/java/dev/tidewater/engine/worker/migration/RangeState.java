@@ -146,7 +146,8 @@ public final class RangeState {
 
     /** Hears that the range's next event, which was read so long ago, is waiting for a miss. */
     public void onEventWaiting(long ageNanos) {
-        // A working set or a span that is on its way ends misses much sooner than the files would, and needs their time.
+        // A working set or a span that is on its way ends misses much sooner than the files would, and needs their
+        // time.
         boolean onlyFilesHelp = workingSet.isDone() && parkedLoads.isEmpty() && !isAboutToHaveWorkingSet();
         if (!local && onlyFilesHelp && facilities.pacer().isLateForState(ageNanos)) {
             runs.hurry();

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.migration;
 
-import java.time.Duration;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -16,6 +15,7 @@ import dev.tidewater.engine.storage.sst.SstGaps;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
