@@ -49,6 +49,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final OutputGuards guards;
     private final BoundWrites boundWrites;
     private final PartitionProbes probes;
+    private final Compressors compressors;
     private final SharedRequests<ProducerFences.Fence, Boolean> fences;
     private final SharedRequests<ProducerStates.Of, List<ProducerState>> producers;
     private final IoThread io;
@@ -76,6 +77,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                 publishes,
                 clock);
         probes = new PartitionProbes(brokers, connections, timers, settings);
+        compressors = new Compressors(config.originals());
         fences = new SharedRequests<>(new ProducerFences(connections));
         producers = new SharedRequests<>(new ProducerStates(connections));
         io = new IoThread(loop, timers, connections, this::dispatch);
@@ -127,6 +129,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void allowZstd() {
+        io.submit(compressors::allowZstd);
+    }
+
+    @Override
     public Optional<String> throttling() {
         return connections.throttling();
     }
@@ -137,7 +144,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submit(() -> writes.add(
                 partition,
                 record.length,
-                () -> Batches.ofOne(record, clock.earliestMillis()),
+                () -> Batches.ofOne(record, compressors.ofJournal(), clock.earliestMillis()),
                 () -> false,
                 io.onLoop(result -> then.accept(result.map(Position::offset)))));
     }
@@ -273,7 +280,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stampMillis),
+                () -> Batches.ofOutputs(
+                        producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stampMillis),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }
@@ -293,7 +301,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         BoundWrites.Batch batch = new BoundWrites.Batch(
                 partition,
                 records.length,
-                stamp -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stamp),
+                stamp -> Batches.ofOutputs(
+                        producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stamp),
                 stampMillis,
                 made,
                 made.nanos() - binding.evidenceAgeNanos().getAsLong(),
@@ -366,6 +375,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void close() {
         io.close();
+        compressors.close();
         unpackers.close();
     }
 
