@@ -2,6 +2,7 @@ package dev.tidewater.adapters.runtime;
 
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -61,6 +62,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public long idleNanos() {
         return idleNanos;
+    }
+
+    @Override
+    public long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.tidewater.engine.controller.planning;
 
 import dev.tidewater.engine.controller.autoscale.Debouncer;
 import dev.tidewater.engine.controller.log.ControlState;
-import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.Admissions;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -153,7 +151,7 @@ final class JoinsAndLeaves {
         if (staying.size() <= room() || !candidates.hasHeardFromAll()) {
             return Optional.empty();
         }
-        Set<Term> owners = owners();
+        Set<Term> owners = candidates.owners();
         List<Term> workers = staying.stream()
                 .sorted(Comparator.comparing((Term term) -> !owners.contains(term))
                         .thenComparing(candidates::isOutdated))
@@ -168,7 +166,7 @@ final class JoinsAndLeaves {
      */
     private Optional<Proposal.Change> shareWithIdleWorkers() {
         List<Term> staying = candidates.staying();
-        Set<Term> owners = owners();
+        Set<Term> owners = candidates.owners();
         boolean onlyFailovers =
                 state.plan().number() == inheritedPlan || state.plan().reason().equals(Proposer.FAILOVER);
         if (!onlyFailovers
@@ -181,13 +179,6 @@ final class JoinsAndLeaves {
         }
         return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), staying))
                 .filter(change -> change.layout().stream().anyMatch(placement -> !owners.contains(placement.owner())));
-    }
-
-    private Set<Term> owners() {
-        return state.tenures().stream()
-                .filter(EpochState::isCurrent)
-                .map(EpochState::owner)
-                .collect(Collectors.toSet());
     }
 
     private Optional<Proposal.Change> growth() {

@@ -183,9 +183,11 @@ public final class RangeProcessor {
             workshop.stages().joins().wantProgress();
         }
         if (!input.isEmpty() && !blockage.isBlocked()) {
-            workshop.facilities()
-                    .pacer()
-                    .onQueueing(loop.nanos() - input.headBatch().readNanos(), state.isServed());
+            long ageNanos = loop.nanos() - input.headBatch().readNanos();
+            workshop.facilities().pacer().onEventWaiting(ageNanos);
+            if (waitsFor().equals(Optional.of(Wait.STATE))) {
+                state.onEventWaiting(ageNanos);
+            }
         }
     }
 
@@ -236,6 +238,7 @@ public final class RangeProcessor {
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
+            state.ancestry().onChanges(groups);
             stored.onChange(commit, before, state.lineage());
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();

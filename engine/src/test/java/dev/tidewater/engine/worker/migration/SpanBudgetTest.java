@@ -111,10 +111,14 @@ class SpanBudgetTest implements Tasks, Network {
     private RangeState begin(int number, Span... spans) {
         Epoch epoch = new Epoch(number);
         Range range = Range.whole(number);
+        Grant grant = new Grant(epoch, range, List.of(), -1, List.of(), List.of(), false);
         RangeState state = new RangeState(
                 facilities,
                 Checkpoint.empty(epoch, range, 0).withLineage(List.of(), List.of(spans)),
-                new Grant(epoch, range, List.of(), -1, List.of(), List.of(), false),
+                grant,
+                List.of(),
+                _ -> List.of(),
+                _ -> Optional.empty(),
                 () -> {});
         loop.runFor(Duration.ofSeconds(10).toNanos());
         return state;
