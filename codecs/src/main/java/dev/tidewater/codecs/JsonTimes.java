@@ -43,8 +43,13 @@ final class JsonTimes extends SimpleModule {
     static final boolean HAS_JAR =
             JsonTimes.class.getResource("/" + PACKAGE.replace('.', '/') + "JavaTimeModule.class") != null;
 
-    private static final Set<Class<?>> GUESSED =
-            Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class, LocalDateTime.class, LocalDate.class, LocalTime.class);
+    private static final Set<Class<?>> GUESSED = Set.of(
+            Instant.class,
+            OffsetDateTime.class,
+            ZonedDateTime.class,
+            LocalDateTime.class,
+            LocalDate.class,
+            LocalTime.class);
 
     JsonTimes() {
         super("java.time by default");
@@ -165,7 +170,8 @@ final class JsonTimes extends SimpleModule {
                         parser.getText());
             }
             boolean isDateOrTimeAlone = handledType() == LocalDate.class || handledType() == LocalTime.class;
-            if ((handledType() == LocalDateTime.class && text.endsWith("Z")) || (isDateOrTimeAlone && text.contains("T"))) {
+            if ((handledType() == LocalDateTime.class && text.endsWith("Z"))
+                    || (isDateOrTimeAlone && text.contains("T"))) {
                 context.reportInputMismatch(
                         this,
                         "a %s cannot hold all of '%s'; declare it as a type that does, such as OffsetDateTime",

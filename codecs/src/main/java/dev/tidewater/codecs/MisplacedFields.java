@@ -68,7 +68,9 @@ final class MisplacedFields {
                     }
                 }
             }
-            if (!isAnyGiven && name.text().equals("payload") && object.inside(name).isEmpty()) {
+            if (!isAnyGiven
+                    && name.text().equals("payload")
+                    && object.inside(name).isEmpty()) {
                 // An outbox table holds its JSON as text, in which the parser sees no names.
                 return Optional.of(enveloped("the value", name, maker));
             }

@@ -25,7 +25,10 @@ final class Sizes {
     }
 
     static Settings transferring(long bytesPerSecond) {
-        Settings usual = Settings.DEFAULTS;
+        return transferring(bytesPerSecond, Settings.DEFAULTS);
+    }
+
+    static Settings transferring(long bytesPerSecond, Settings usual) {
         return new Settings(
                 usual.commitInterval(),
                 usual.commitBytes(),
