@@ -31,7 +31,7 @@ import java.util.Optional;
  * @param repeats where late copies of its results have been written
  * @param lateCopies all that it watches for, if it has a release or a fallback. The job can go on from those with no journal to find them in
  * @param pendingOutputs what it knows of them, and its assignment does not
- * @param scatteredOutputs the topics for which it has results outside its scope
+ * @param scatteredOutputs the topics in which its results need not keep to its scope
  */
 public record Report(
         @Field(1) Readiness stance,

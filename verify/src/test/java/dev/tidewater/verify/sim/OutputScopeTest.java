@@ -53,6 +53,8 @@ class OutputScopeTest extends StagedCounts {
     void afterAnElectionAFailoverAsksOnlyWhereTheWorkersKeysBelong() {
         JobStatus.Worker worker = operator.status().orElseThrow().workers().getLast();
         int own = worker.ranges().getFirst().range().partition();
+        emit(own, own);
+        pass(5);
         asked.clear();
 
         cluster.workers().stream()
@@ -93,6 +95,17 @@ class OutputScopeTest extends StagedCounts {
 
         assertThat(resultsIn(3)).isOne();
         assertThat(problems()).anyMatch(problem -> problem.contains("counts has 1 of their records"));
+    }
+
+    @Test
+    void anyResultUnderAnotherKeySparesAllLaterOnesTheController() {
+        // This partition is in the worker's scope.
+        emit(0, PARTITIONS);
+        stopTheControllers();
+
+        emit(2, 3);
+
+        assertThat(resultsIn(3)).isOne();
     }
 
     /** Returns where the journals end. */

@@ -56,6 +56,10 @@ public final class CommitDraft {
     /** Those of them to which an event of this commit has written under another key than its own. */
     private final BitSet sharedKeyTopics = new BitSet();
 
+    /** The topics to which an event of any commit has written under another key than its own. */
+    private final BitSet rekeyedTopics = new BitSet();
+
+    private final boolean readsByAnotherHash;
     private final long producerId;
     private final FeatureGate features;
     private @Nullable Consumer<Partition> onWrite;
@@ -68,6 +72,8 @@ public final class CommitDraft {
         this.producerId = producerId;
         this.features = features;
         this.outputs = job.outputs();
+        this.readsByAnotherHash =
+                job.stages().stream().anyMatch(stage -> !stage.partitioner().equals(Partitioner.MURMUR2));
         for (JobTopology.Topic topic : layout.outputs()) {
             OutputTopic known = new OutputTopic(topic.name(), topic.partitions());
             if (job.stages().stream()
@@ -105,6 +111,13 @@ public final class CommitDraft {
     /** The layout may also have topics that only older code wrote. */
     List<OutputTopic> writtenTopics() {
         return written;
+    }
+
+    /** The outputs in which a result's partition is known not to follow from its event's. */
+    Stream<String> scatteredTopics() {
+        return topicOfOutput.stream()
+                .filter(topic -> readsByAnotherHash || rekeyedTopics.get(topic.id()))
+                .map(topic -> topic.known().name());
     }
 
     /** Whether Kafka or the job has another number of partitions than this term, for a topic in which records are placed by key. */
@@ -244,7 +257,11 @@ public final class CommitDraft {
     /** Whether no upsert in the output's topic can pass a record of the same key, this one included. */
     private boolean keysAreOwn(int output, byte[] key, byte[] eventKey) {
         int topic = topicOfOutput.get(output).id();
-        if (upsertTopics.get(topic) && !sharedKeyTopics.get(topic) && !Arrays.equals(key, eventKey)) {
+        if (Arrays.equals(key, eventKey)) {
+            return !sharedKeyTopics.get(topic);
+        }
+        rekeyedTopics.set(topic);
+        if (upsertTopics.get(topic) && !sharedKeyTopics.get(topic)) {
             for (int index = 0; index < held.size(); index++) {
                 Held late = held.get(index);
                 if (late != null && topicOfOutput.get(late.output()).id() == topic) {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.PartitionSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The output partitions that the control log lets a term publish to. Its failover looks nowhere else for the results of commits that
@@ -47,7 +48,7 @@ final class OutputScope {
     }
 
     /** Those for which it holds records back. */
-    List<String> wantedTopics() {
-        return wanted.stream().map(Partition::topic).distinct().toList();
+    Stream<String> wantedTopics() {
+        return wanted.stream().map(Partition::topic);
     }
 }

@@ -143,8 +143,11 @@ public final class TermOutputs {
         return Stream.concat(releases.unlogged(), inherited.unlogged()).toList();
     }
 
-    public List<String> topicsOutOfScope() {
-        return scope.wantedTopics();
+    /** It names an output before any result lies outside its scope if it can, since there may be no controller by then. */
+    public List<String> scatteredTopics() {
+        return Stream.concat(draft.scatteredTopics(), scope.wantedTopics())
+                .distinct()
+                .toList();
     }
 
     public boolean isAnyRefused() {
