@@ -55,6 +55,11 @@ public final class RangeCache {
     private boolean isHandKeyUnflushed;
     private boolean closed;
 
+    private boolean sparesWrites;
+
+    /** In this round of the hand. */
+    private long sparedBytes;
+
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
         this.source = source;
@@ -156,6 +161,14 @@ public final class RangeCache {
     /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
     public boolean hasEvictedWrites(int hash) {
         return evictedWrites.get(hash % EVICTED_WRITE_BITS);
+    }
+
+    /**
+     * While this is set, written pages that are not in use may take a quarter of the cache. To evict one would send all later misses of its key to the store,
+     * since the previous owner would then be out of date.
+     */
+    public void spareWrites(boolean spare) {
+        sparesWrites = spare;
     }
 
     /** Takes pages that the previous owner had in memory. */
@@ -298,6 +311,7 @@ public final class RangeCache {
             isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
+                sparedBytes = 0;
                 unflushedBytes = unflushedBytesPassed;
                 unflushedBytesPassed = 0;
                 return true;
@@ -387,6 +401,10 @@ public final class RangeCache {
         }
         if (page.writtenIn == 0) {
             return true;
+        }
+        if (sparesWrites && sparedBytes + page.footprint() < usedBytes / 4 && !hasEvictedWrites(key.hash)) {
+            sparedBytes += page.footprint();
+            return false;
         }
         key.dropBulk();
         // Set even if the page must stay for now. Later loads then go to our own runs, and do not hold it back in turn.

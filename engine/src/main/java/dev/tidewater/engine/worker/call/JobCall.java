@@ -79,7 +79,7 @@ public final class JobCall<K, V> implements Context {
 
         @Override
         public void stopPeeking() {
-            parking.await(new Outcome.Peeked());
+            parking.giveUp(new Outcome.Peeked());
         }
     }
 

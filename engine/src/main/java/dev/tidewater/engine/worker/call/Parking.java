@@ -91,6 +91,15 @@ final class Parking {
         throwIfAbandoned();
     }
 
+    /** Called from within the code. Unwinds it, which is far cheaper than to park a call that will not be resumed. */
+    void giveUp(Outcome.Waits waits) {
+        if (!abandoned) {
+            outcome = waits;
+            abandoned = true;
+        }
+        throwIfAbandoned();
+    }
+
     /** What a call reads and writes has no locks, so another thread would be given wrong values, or lose its writes. */
     void requireItsThread() {
         if (coroutine != null && !coroutine.isItsThread()) {

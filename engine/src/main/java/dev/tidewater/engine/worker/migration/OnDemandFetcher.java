@@ -6,16 +6,20 @@ import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
-import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
-/** Pulls the pages that events are waiting for from the old owner. Misses that come close together share a message. */
+/**
+ * Pulls the pages that events are waiting for from earlier owners. Misses that come close together share a message.
+ *
+ * <p>A miss stays here until it is answered. If its source hesitates or fails, {@link HedgedReads} also reads it from the runs, and
+ * the first answer counts. A source that recovers is asked again for all that is still open.
+ */
 final class OnDemandFetcher {
     private static final int MOST_QUERIES = 256;
     private static final int MOST_WANTED_BYTES = 8 << 20;
@@ -23,85 +27,109 @@ final class OnDemandFetcher {
     /** A message costs both ends as much as dozens of queries do. A miss after a quiet time still goes at once. */
     private static final long NANOS_BETWEEN_MESSAGES = 2_000_000;
 
-    private record Want(Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {}
-
     private static final class Batch {
-        final List<Want> wants = new ArrayList<>();
+        final List<RemoteMiss> misses = new ArrayList<>();
         long wantedBytes;
     }
 
     private final TermContext facilities;
+    private final Loop loop;
     private final PreviousOwners sources;
-    private final Map<Source, Batch> gathering = new LinkedHashMap<>();
-    private final Set<Batch> inFlight = new LinkedHashSet<>();
+    private final IntFunction<Optional<Source>> sourceOfHash;
+    private final HedgedReads hedges;
+    private final List<RemoteMiss> unsent = new ArrayList<>();
+
+    /** Those that no source can be asked for just now. */
+    private final List<RemoteMiss> stranded = new ArrayList<>();
+
     private long nextSendNanos;
 
     /** A scan may want very much, and find a single cell. This is how much the larger answers have lately had. */
     private int largeAnswerBytes = MOST_WANTED_BYTES / MOST_QUERIES;
 
-    OnDemandFetcher(TermContext facilities, PreviousOwners sources) {
+    OnDemandFetcher(TermContext facilities, PreviousOwners sources, IntFunction<Optional<Source>> sourceOfHash) {
         this.facilities = facilities;
+        this.loop = facilities.ports().loop();
         this.sources = sources;
-        this.nextSendNanos = facilities.ports().loop().nanos();
+        this.sourceOfHash = sourceOfHash;
+        this.hedges = new HedgedReads(loop, facilities.ports().witness());
+        this.nextSendNanos = loop.nanos();
     }
 
-    void fetch(Source source, Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {
+    void fetch(RemoteMiss miss) {
         facilities.tally().firstTouchFetches++;
-        Batch batch = gathering.get(source);
-        if (batch == null) {
-            batch = new Batch();
-            gathering.put(source, batch);
-            Loop loop = facilities.ports().loop();
-            loop.schedule(Math.max(0, nextSendNanos - loop.nanos()), () -> send(source));
-        }
-        batch.wants.add(new Want(touch, then, orElse));
-        batch.wantedBytes += Math.min(
-                largeAnswerBytes,
-                Math.max(touch.query().wantedBytes(), touch.query().aheadBytes()));
-        if (batch.wants.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
-            send(source);
-        }
+        hedges.watch(miss);
+        enqueue(miss);
+    }
+
+    /** Tries again what had no source, since one may have recovered. */
+    void retry() {
+        List<RemoteMiss> misses = List.copyOf(stranded);
+        stranded.clear();
+        misses.forEach(this::enqueue);
     }
 
     /** Stops waiting for answers, because this disk has the pages by now. */
     void giveUp() {
-        List<Batch> late = List.copyOf(inFlight);
-        inFlight.clear();
-        late.forEach(batch -> batch.wants.forEach(want -> want.orElse().run()));
+        hedges.readAllNow();
     }
 
-    private void send(Source source) {
-        Batch batch = gathering.remove(source);
-        if (batch == null) {
-            return;
+    private void enqueue(RemoteMiss miss) {
+        unsent.add(miss);
+        if (unsent.size() == 1) {
+            loop.schedule(Math.max(0, nextSendNanos - loop.nanos()), this::sendAll);
         }
-        List<Want> wants = batch.wants;
-        Request.Fetch request = new Request.Fetch(
-                source.epoch(), wants.stream().map(Want::touch).toList());
-        inFlight.add(batch);
-        nextSendNanos = facilities.ports().loop().nanos() + NANOS_BETWEEN_MESSAGES;
-        sources.askUrgently(source, request, Response.Pages.class, answer -> {
-            if (!inFlight.remove(batch)) {
-                return;
+    }
+
+    private void sendAll() {
+        List<RemoteMiss> misses = unsent.stream().filter(RemoteMiss::isOpen).toList();
+        unsent.clear();
+        Map<Source, Batch> batches = new LinkedHashMap<>();
+        for (RemoteMiss miss : misses) {
+            Optional<Source> source = sourceOfHash.apply(miss.hash);
+            if (source.isEmpty()) {
+                stranded.add(miss);
+                hedges.readNow(miss);
+                continue;
             }
-            if (answer.isPresent() && answer.get().packedKeys().size() == wants.size()) {
-                for (int i = 0; i < wants.size(); i++) {
-                    PackedKey packed = answer.get().packedKeys().get(i);
-                    largeAnswerBytes =
-                            Math.max(largeAnswerBytes - largeAnswerBytes / MOST_QUERIES, packed.pages().length);
-                    List<Page> pages = packed.unpack();
-                    if (pages.isEmpty()) {
-                        // The answer was full.
-                        wants.get(i).orElse().run();
-                    } else {
-                        wants.get(i).then().accept(pages);
-                    }
+            Batch batch = batches.computeIfAbsent(source.get(), _ -> new Batch());
+            PageQuery query = miss.touch.query();
+            batch.misses.add(miss);
+            batch.wantedBytes += Math.min(largeAnswerBytes, Math.max(query.wantedBytes(), query.aheadBytes()));
+            if (batch.misses.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
+                send(source.get(), batch.misses);
+                batches.remove(source.get());
+            }
+        }
+        batches.forEach((source, batch) -> send(source, batch.misses));
+    }
+
+    private void send(Source source, List<RemoteMiss> misses) {
+        long sentNanos = loop.nanos();
+        nextSendNanos = sentNanos + NANOS_BETWEEN_MESSAGES;
+        Request.Fetch request = new Request.Fetch(
+                source.epoch(), misses.stream().map(miss -> miss.touch).toList());
+        sources.askUrgently(source, request, Response.Pages.class, answer -> {
+            if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
+                hedges.onAnsweredAfter(loop.nanos() - sentNanos);
+                for (int i = 0; i < misses.size(); i++) {
+                    take(misses.get(i), answer.get().packedKeys().get(i));
                 }
             } else {
                 facilities.ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
                 sources.avoid(source);
-                wants.forEach(want -> want.orElse().run());
+                misses.forEach(this::enqueue);
             }
         });
+    }
+
+    private void take(RemoteMiss miss, PackedKey answer) {
+        largeAnswerBytes = Math.max(largeAnswerBytes - largeAnswerBytes / MOST_QUERIES, answer.pages().length);
+        if (answer.pages().length > 0) {
+            miss.answer(answer.unpack());
+        } else {
+            // The message was full.
+            enqueue(miss);
+        }
     }
 }

@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,17 +20,26 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The earlier owners that one epoch may ask for state. One that fails to answer is left alone for a while. */
+/**
+ * The earlier owners that one epoch may ask for state. One that declines a fetch is left alone for a while. One that fails to answer
+ * is <em>doubted</em>: it is only pinged, until it answers. If it then fails again soon, it is left alone for a while too.
+ */
 final class PreviousOwners {
     private static final Logger LOG = LoggerFactory.getLogger(PreviousOwners.class);
+
+    private static final Duration BETWEEN_PINGS = Duration.ofMillis(100);
 
     private final TermContext facilities;
     private final Set<Epoch> predecessors;
     private final Map<Epoch, Long> avoidedUntilNanos = new HashMap<>();
+    private final Set<Epoch> doubted = new HashSet<>();
+    private final Map<Epoch, Long> onProbationUntilNanos = new HashMap<>();
+    private final Runnable onRecovery;
     private List<Source> sources;
     private boolean closed;
 
-    PreviousOwners(TermContext facilities, Grant grant) {
+    PreviousOwners(TermContext facilities, Grant grant, Runnable onRecovery) {
+        this.onRecovery = onRecovery;
         this.facilities = facilities;
         this.predecessors =
                 grant.predecessors().stream().map(Grant.Predecessor::epoch).collect(Collectors.toSet());
@@ -51,7 +61,9 @@ final class PreviousOwners {
     /** Newest first. */
     Stream<Source> usable() {
         long now = facilities.ports().loop().nanos();
-        return sources.stream().filter(source -> now >= avoidedUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE));
+        return sources.stream()
+                .filter(source -> !doubted.contains(source.epoch())
+                        && now >= avoidedUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE));
     }
 
     /** Only the epochs just before this one have the very state that it started from. */
@@ -65,16 +77,80 @@ final class PreviousOwners {
                 .findFirst();
     }
 
+    /** Whether there is one, even if it cannot be asked just now. */
+    boolean hasPredecessorOf(int hash) {
+        for (Source source : sources) {
+            if (predecessors.contains(source.epoch()) && source.range().slice().contains(hash)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Does nothing if it is left alone or doubted already. */
     void avoid(Source source) {
         if (usable().anyMatch(source::equals)) {
+            LOG.info("{} cannot serve {}, so the journal and the store stand in", source.address(), source.range());
+            avoidedUntilNanos.put(
+                    source.epoch(),
+                    nanosAfter(facilities.settings().failureTimeout().multipliedBy(2)));
+        }
+    }
+
+    private void doubt(Source source) {
+        if (nanosAfter(Duration.ZERO) < onProbationUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE)) {
+            // Its pings prove nothing: it may be its disk that hangs, or the other lane.
+            avoid(source);
+        }
+        if (doubted.add(source.epoch())) {
             LOG.info(
                     "{} gave no answer for {}, so the journal and the store stand in",
                     source.address(),
                     source.range());
+            pingLater(source);
         }
-        long until = facilities.ports().loop().nanos()
-                + 2 * facilities.settings().failureTimeout().toNanos();
-        avoidedUntilNanos.put(source.epoch(), until);
+        facilities.ports().loop().schedule(0, () -> facilities.exchange().giveUpOn(source.address()));
+    }
+
+    private void pingLater(Source source) {
+        facilities.ports().loop().schedule(BETWEEN_PINGS, () -> {
+            if (closed || !sources.contains(source)) {
+                doubted.remove(source.epoch());
+                return;
+            }
+            Request.Greet ping = new Request.Greet(facilities.exchange().address());
+            facilities
+                    .exchange()
+                    .call(
+                            source.address(),
+                            facilities.instance(),
+                            ping,
+                            Response.Ready.class,
+                            urgentTimeout(),
+                            result -> {
+                                switch (result) {
+                                    case Result.Ok<Response.Ready> _ -> onPingAnswered(source);
+                                    case Result.Failed<Response.Ready> _ -> pingLater(source);
+                                }
+                            });
+        });
+    }
+
+    private void onPingAnswered(Source source) {
+        doubted.remove(source.epoch());
+        onProbationUntilNanos.put(
+                source.epoch(), nanosAfter(bulkTimeout(facilities.settings()).multipliedBy(2)));
+        if (!closed) {
+            onRecovery.run();
+        }
+    }
+
+    private long nanosAfter(Duration time) {
+        return facilities.ports().loop().nanos() + time.toNanos();
+    }
+
+    private Duration urgentTimeout() {
+        return facilities.settings().failureTimeout().dividedBy(2);
     }
 
     /** Asks for one piece of a background transfer, whose size is not known, when the pacer allows. */
@@ -101,7 +177,7 @@ final class PreviousOwners {
 
     <T extends Response> void askUrgently(
             Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
-        ask(source, request, answer, facilities.settings().failureTimeout().dividedBy(2), () -> {}, then);
+        ask(source, request, answer, urgentTimeout(), () -> {}, then);
     }
 
     private <T extends Response> void ask(
@@ -120,11 +196,7 @@ final class PreviousOwners {
                 case Result.Ok<T>(T response) -> then.accept(Optional.of(response));
                 case Result.Failed<T> failed -> {
                     if (failed.fault() == Result.Fault.UNAVAILABLE) {
-                        avoid(source);
-                        facilities
-                                .ports()
-                                .loop()
-                                .schedule(0, () -> facilities.exchange().giveUpOn(source.address()));
+                        doubt(source);
                     }
                     then.accept(Optional.empty());
                 }

@@ -16,6 +16,7 @@ import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,8 @@ public final class RangeState {
                         onLineageChanged.run();
                     }
                 });
-        this.sources = new PreviousOwners(facilities, grant);
-        this.firstTouch = new OnDemandFetcher(facilities, sources);
+        this.sources = new PreviousOwners(facilities, grant, this::retryLoads);
+        this.firstTouch = new OnDemandFetcher(facilities, sources, this::sourceFor);
         this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
         this.restore = new WorkingSetRestore(facilities, lineage, cache, workingSet);
         this.runs = new SstCopy(facilities, sources, lineage, restore);
@@ -151,14 +152,13 @@ public final class RangeState {
             firstTouch.giveUp();
         }
         local = lineage.isLocal();
+        cache.spareWrites(!local && isServed());
         landed |= local && workingSet.isDone();
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
             facilities.pacer().hurry();
         }
         restore.startIfReady();
-        List<Runnable> parked = parkedLoads;
-        parkedLoads = new ArrayList<>();
-        parked.forEach(Runnable::run);
+        retryLoads();
         if (!frozen) {
             if (runs.isStuckOnWorkingSet()) {
                 upkeep.dropWorkingSets();
@@ -201,11 +201,17 @@ public final class RangeState {
         }
     }
 
+    private void retryLoads() {
+        firstTouch.retry();
+        List<Runnable> parked = parkedLoads;
+        parkedLoads = new ArrayList<>();
+        parked.forEach(Runnable::run);
+    }
+
     private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
         if (closed) {
             return;
         }
-        Runnable again = () -> load(query, hash, first, then);
         Consumer<List<Page>> loaded = pages -> {
             readBackoff.succeeded();
             if (!pages.isEmpty() && pages.getFirst().cells().length == 0) {
@@ -213,20 +219,30 @@ public final class RangeState {
             }
             then.accept(pages);
         };
-        Optional<Grant.Source> source = local ? Optional.empty() : sourceFor(hash);
+        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
         if (!local && cache.loadsInFlight() == MANY_LOADS) {
-            CoverageMark mark = source.isPresent()
-                    ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER
-                    : CoverageMark.MANY_MISSES_AT_THE_TWIN;
+            CoverageMark mark =
+                    isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
             facilities.ports().witness().saw(mark);
         }
-        if (source.isPresent()) {
+        if (isRemote) {
             if (frozen) {
                 facilities.ports().witness().saw(CoverageMark.FETCH_FORWARDED);
             }
-            firstTouch.fetch(source.get(), new Request.Touch(query, first), loaded, again);
+            RemoteMiss.Fallback fallback =
+                    (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
+            firstTouch.fetch(new RemoteMiss(new Request.Touch(query, first), hash, fallback, loaded));
+        } else {
+            readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, then));
+        }
+    }
+
+    private void readRunsOrWait(
+            PageQuery query, boolean first, BooleanSupplier isWanted, Consumer<List<Page>> then, Runnable again) {
+        if (closed) {
+            return;
         } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && isAboutToHaveWorkingSet())) {
-            readRuns(query, first, loaded, again);
+            readRuns(query, first, isWanted, then, again);
         } else {
             parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
         }
@@ -236,18 +252,22 @@ public final class RangeState {
         return restore.isScanning() || runs.isAboutToHaveWorkingSet();
     }
 
-    /** The old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
-    private Optional<Grant.Source> sourceFor(int hash) {
-        Optional<Grant.Source> source = sources.predecessorOf(hash);
-        if (source.isPresent() && cache.hasEvictedWrites(hash)) {
+    /** An old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
+    private boolean mayFetch(int hash) {
+        if (!local && cache.hasEvictedWrites(hash)) {
             facilities.ports().witness().saw(CoverageMark.FETCH_AVOIDED_STALE_SOURCE);
-            return Optional.empty();
+            return false;
         }
-        return source;
+        return !local && !closed;
+    }
+
+    private Optional<Grant.Source> sourceFor(int hash) {
+        return mayFetch(hash) ? sources.predecessorOf(hash) : Optional.empty();
     }
 
     /** @param first whether the cache had nothing of the key. If it had, it has the saved pages too. */
-    private void readRuns(PageQuery query, boolean first, Consumer<List<Page>> then, Runnable again) {
+    private void readRuns(
+            PageQuery query, boolean first, BooleanSupplier isWanted, Consumer<List<Page>> then, Runnable again) {
         List<SstView> layers = first ? lineage.readableLayers() : lineage.readableState();
         List<SstView> spilled = lineage.spilledRuns();
         spilled.forEach(layer -> facilities.shelf().hold(layer.run().name()));
@@ -255,6 +275,7 @@ public final class RangeState {
             spilled.forEach(layer -> facilities.shelf().release(layer.run().name()));
             switch (result) {
                 case Result.Ok<List<Page>>(List<Page> pages) -> then.accept(pages);
+                case Result.Failed<List<Page>> _ when !isWanted.getAsBoolean() -> again.run();
                 case Result.Failed<List<Page>> failed -> {
                     openFetches.declineAll(failed.detail());
                     readBackoff.retry(failed.detail(), again);

@@ -93,7 +93,7 @@ final class CallRunner {
             pending.peeks = !isNext && earlierWrites == null && (pending.phase == Phase.IDLE || pending.rehearses);
             pending.rehearses = earlierWrites != null;
         }
-        if (pending.peeks && pending.attempts > 0) {
+        if (pending.peeks && (pending.attempts > 0 || pending.key.peekCredit == 0)) {
             // It has loaded what it could, and the state is not yet what it will be in its turn.
             reset(pending);
             return;
@@ -196,7 +196,11 @@ final class CallRunner {
             case Outcome.Missed(PageQuery query) -> load(pending, call, query);
             case Outcome.Asks asks when isNextOfItsKey.test(pending) -> ask(pending, call, asks);
             // The request may rest on state that an earlier call is about to change, and it cannot be taken back.
-            case Outcome.Asks _, Outcome.Peeked _ -> reset(pending);
+            case Outcome.Asks _ -> reset(pending);
+            case Outcome.Peeked _ -> {
+                pending.key.peekCredit--;
+                reset(pending);
+            }
             case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
                 pending.hasEnded = true;
                 call.dropReplies();
@@ -237,7 +241,9 @@ final class CallRunner {
                 wake(pending, call);
             }
         });
-        if (!pending.peeks) {
+        if (pending.peeks) {
+            pending.key.peekCredit += PendingCall.Key.PEEK_CREDIT;
+        } else {
             pending.key.missedCalls += pending.hasMissed ? 0 : 1;
             pending.hasMissed = true;
             if (pending.key.missedCalls > 1 && cache.loadInBulk(pending.key.cached, query, pending.key.calls)) {

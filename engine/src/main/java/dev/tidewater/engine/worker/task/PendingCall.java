@@ -59,6 +59,9 @@ final class PendingCall {
 
     /** What the pending calls of one key share. */
     static final class Key {
+        /** What a key starts with, and gains for each peek that misses. */
+        static final int PEEK_CREDIT = 4;
+
         final CachedKey cached;
 
         /** That of its first call, which is charged for keeping it in the cache. */
@@ -77,6 +80,9 @@ final class PendingCall {
 
         /** How many of its calls have missed, other than in a peek. */
         int missedCalls;
+
+        /** How many more of its peeks may load nothing. They all do so if the job begins by reading a value. */
+        int peekCredit = PEEK_CREDIT;
 
         @Nullable
         Rehearsal rehearsal;

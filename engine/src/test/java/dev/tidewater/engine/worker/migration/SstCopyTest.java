@@ -200,7 +200,7 @@ class SstCopyTest implements Tasks, Network {
             predecessors.add(new Grant.Predecessor(epoch, Optional.empty()));
         }
         PreviousOwners sources = new PreviousOwners(
-                facilities, new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false));
+                facilities, new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false), () -> {});
         lineage = new RangeManifest(
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(List.of(layer), List.of()),
                 admission,
