@@ -37,6 +37,7 @@ import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.input.PartitionCheck;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.migration.MigrationSource;
+import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
@@ -175,8 +176,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 link::reportSoon);
         this.snapshots = new FlushScheduler(facilities, ranges.values());
         WorkingSetSaver workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
-        this.departures = new MigrationSource(
-                facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(RangeTask::frozenCopy));
+        this.departures = new MigrationSource(facilities, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(facilities, layout);
         this.cuts = new SavepointHandler(workshop, ranges);
         this.partCopies = new PartCopies(facilities);
@@ -244,7 +244,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 Optional<Long> fencedNanos = workshop.services().fences().nanosOf(handover.sinceFenceMillis());
                 handovers.put(
                         handover.closing().epoch(),
-                        new RangeTask.Handed(handover.closing(), fencedNanos, handover.pendingOutputs()));
+                        new RangeTask.Handed(
+                                handover.closing(), fencedNanos, handover.pendingOutputs(), handover.ancestors()));
                 workshop.committer().outputs().inherited().onHandover(handover);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -358,7 +359,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             }
         }
         for (Grant grant : assignment.grants()) {
-            RangeTask range = ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant));
+            RangeTask range =
+                    ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant, this::frozenCopy));
             range.update(grant);
             range.beginIfReady(handovers);
         }
@@ -370,6 +372,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         cuts.onLeader(assignment.controller());
         link.reportSoon();
         wake();
+    }
+
+    private Optional<RangeState> frozenCopy(Epoch epoch) {
+        return Optional.ofNullable(ranges.get(epoch)).flatMap(RangeTask::frozenCopy);
     }
 
     private void wake() {

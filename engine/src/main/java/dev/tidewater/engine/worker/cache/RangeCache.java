@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class RangeCache {
     private final PageSource source;
     private final KeyTable table = new KeyTable();
     private final ReadAhead readAhead = new ReadAhead();
+    private final FrozenCaches frozenCaches = new FrozenCaches();
     private final BulkLoads bulkLoads;
 
     /** By hash, the keys with writes that may no longer be in memory. A false positive costs only speed. */
@@ -71,10 +73,9 @@ public final class RangeCache {
     public CachedKey key(int hash, byte[] bytes, int offset, int length) {
         CachedKey key = table.find(hash, bytes, offset, length);
         if (key == null) {
-            key = new CachedKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
-            table.add(key);
-            account(key.footprint());
-        } else if (key.packed != null) {
+            key = add(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+        }
+        if (key.packed != null) {
             inherit(key, new PackedKey(key.key, key.packed).unpack());
             dropPacked(key);
         }
@@ -190,6 +191,24 @@ public final class RangeCache {
         }
     }
 
+    /**
+     * From now on a key that is not in memory starts with what an earlier epoch's cache has of it.
+     *
+     * @param isUnchanged whether that epoch closed with the state that a key with this hash had when this one began
+     */
+    public void takeUp(RangeCache frozen, IntPredicate isUnchanged) {
+        frozenCaches.add(frozen, isUnchanged);
+    }
+
+    public boolean isTakingUp() {
+        return !frozenCaches.isEmpty();
+    }
+
+    /** Takes over some keys of the {@linkplain #takeUp earlier caches} that have been closed. Returns whether to go on. */
+    public boolean drainClosedCaches(int slots) {
+        return frozenCaches.drain(slots, this);
+    }
+
     /** Says that loads will find the writes of all commits up to this one. */
     public void snapshotHolds(long commit) {
         snapshotThrough = Math.max(snapshotThrough, commit);
@@ -272,7 +291,32 @@ public final class RangeCache {
     public void close() {
         account(-usedBytes);
         closed = true;
+        frozenCaches.clear();
         memory.unregister(this);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    KeyTable table() {
+        return table;
+    }
+
+    void addIfAbsent(byte[] bytes, int hash) {
+        if (table.find(hash, bytes, 0, bytes.length) == null) {
+            add(bytes, hash);
+        }
+    }
+
+    private CachedKey add(byte[] bytes, int hash) {
+        CachedKey key = new CachedKey(bytes, hash);
+        table.add(key);
+        account(key.footprint());
+        if (isTakingUp() && !hasEvictedWrites(hash)) {
+            account(frozenCaches.fill(key));
+        }
+        return key;
     }
 
     long unflushedBytes() {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -60,10 +61,13 @@ final class PreviousOwners {
 
     /** Newest first. */
     Stream<Source> usable() {
-        long now = facilities.ports().loop().nanos();
-        return sources.stream()
-                .filter(source -> !doubted.contains(source.epoch())
-                        && now >= avoidedUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE));
+        return sources.stream().filter(this::isUsable);
+    }
+
+    private boolean isUsable(Source source) {
+        Long avoidedUntil = avoidedUntilNanos.get(source.epoch());
+        return !doubted.contains(source.epoch())
+                && (avoidedUntil == null || facilities.ports().loop().nanos() >= avoidedUntil);
     }
 
     /** Only the epochs just before this one have the very state that it started from. */
@@ -71,10 +75,14 @@ final class PreviousOwners {
         return usable().filter(source -> predecessors.contains(source.epoch()));
     }
 
-    Optional<Source> predecessorOf(int hash) {
-        return predecessors()
-                .filter(source -> source.range().slice().contains(hash))
-                .findFirst();
+    /** Among the usable ones. It is asked for every miss. */
+    Optional<Source> oldest(Predicate<Source> suits) {
+        for (int i = sources.size() - 1; i >= 0; i--) {
+            if (suits.test(sources.get(i)) && isUsable(sources.get(i))) {
+                return Optional.of(sources.get(i));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Whether there is one, even if it cannot be asked just now. */
@@ -98,7 +106,7 @@ final class PreviousOwners {
     }
 
     private void doubt(Source source) {
-        if (nanosAfter(Duration.ZERO) < onProbationUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE)) {
+        if (facilities.ports().loop().nanos() < onProbationUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE)) {
             // Its pings prove nothing: it may be its disk that hangs, or the other lane.
             avoid(source);
         }

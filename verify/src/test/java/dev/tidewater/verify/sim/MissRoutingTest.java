@@ -7,13 +7,13 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The old owner of a range that has not landed stops answering for a while. */
-class HesitatingSourceTest extends StagedMaps {
+/** Where the misses of a range go until it has landed. */
+class MissRoutingTest extends StagedMaps {
     private static final int KEYS = 200;
 
     private Machine source;
 
-    HesitatingSourceTest() {
+    MissRoutingTest() {
         super(Sizes.transferring(50_000));
     }
 
@@ -61,6 +61,23 @@ class HesitatingSourceTest extends StagedMaps {
 
         assertThat(millisUntilAnswered()).isLessThan(400);
         assertThat(pageSenders).isEmpty();
+    }
+
+    @Test
+    void afterFurtherMovesAMissGoesStraightToWhoeverHasTheBytes() {
+        send(0, 500, 1);
+        millisUntilAnswered();
+        Machine writer = moveToAnotherWorker();
+        moveToAnotherWorker();
+        pageSenders.clear();
+
+        send(1, 500, 1);
+        millisUntilAnswered();
+        assertThat(pageSenders).containsOnly(source.host());
+
+        send(0, 400, 200);
+        millisUntilAnswered();
+        assertThat(pageSenders).containsOnly(source.host(), writer.host());
     }
 
     private Runnable mute() {
