@@ -26,6 +26,7 @@ import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -50,6 +51,7 @@ final class Connections implements AutoCloseable {
     private final NetworkClient client;
     private final Throttles throttles;
     private final Outages outages;
+    private final RoundTrips roundTrips;
     private final Timers timers;
     private final ApiVersions versions = new ApiVersions();
     private final Visits visits = new Visits(versions);
@@ -66,6 +68,7 @@ final class Connections implements AutoCloseable {
         String clientId = givenId.isEmpty() ? "tidewater" : givenId;
         throttles = new Throttles(timers, clientId);
         outages = new Outages(timers);
+        roundTrips = new RoundTrips(timers::nowMillis, this::ping);
         long redialMillis =
                 settings.given(AdminClientConfig.RECONNECT_BACKOFF_MS_CONFIG).orElse(REDIAL_MILLIS);
         LogContext context = new LogContext();
@@ -119,6 +122,10 @@ final class Connections implements AutoCloseable {
         return choose(broker, lane).isIdle();
     }
 
+    RoundTrips roundTrips() {
+        return roundTrips;
+    }
+
     Visits visits() {
         return visits;
     }
@@ -165,7 +172,9 @@ final class Connections implements AutoCloseable {
             Consumer<Result<R>> then) {
         long now = timers.nowMillis();
         Endpoint broker = connection.broker();
+        roundTrips.onCall(broker, lane);
         connection.add(new Connection.Call(request, now, timeoutMillis, expired, result -> {
+            roundTrips.onEnded(broker, lane, now, result instanceof Result.Ok);
             switch (result) {
                 case Result.Ok<AbstractResponse>(AbstractResponse response) -> {
                     outages.onAnswer(broker);
@@ -247,6 +256,10 @@ final class Connections implements AutoCloseable {
             }
             return List.copyOf(byId.subList(first, byId.size()));
         });
+    }
+
+    private void ping(Endpoint broker) {
+        send(broker, Lane.PING, new ApiVersionsRequest.Builder(), TIMEOUT_MILLIS, AbstractResponse.class, _ -> {});
     }
 
     private Connection choose(Endpoint broker, Lane lane) {

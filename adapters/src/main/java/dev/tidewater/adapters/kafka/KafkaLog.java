@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.RoundTrip;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,6 +37,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final BrokerClock clock;
     private final Timers timers = new Timers();
     private final Connections connections;
+    private final Brokers brokers;
     private final Routes routes;
     private final Offsets offsets;
     private final Trims trims;
@@ -56,7 +59,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         List<Endpoint> bootstrap = bootstrapAddresses(config);
         Optional<Long> statedExpiry = OutputGuards.statedExpiryIn(config.originals());
         connections = new Connections(config, timers);
-        Brokers brokers = new Brokers(bootstrap, connections);
+        brokers = new Brokers(bootstrap, connections);
         routes = new Routes(brokers, connections, timers);
         offsets = new Offsets(routes, connections, timers);
         trims = new Trims(routes, offsets, connections);
@@ -121,6 +124,12 @@ public final class KafkaLog implements Log, AutoCloseable {
         ClockComparison comparison = new ClockComparison(connections, clock, io.onLoop(then));
         io.submit(() ->
                 routes.findAfresh(new Partition(topic, 0), _ -> comparison.start(routes.leadersOf(topic), record)));
+    }
+
+    @Override
+    public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
+        io.submit(() ->
+                io.onLoop(then).accept(Result.ok(connections.roundTrips().read(brokers.all(), others))));
     }
 
     @Override

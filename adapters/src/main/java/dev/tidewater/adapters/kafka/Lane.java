@@ -23,7 +23,9 @@ enum Lane {
     /** Trimming and growing, which wait for other brokers. */
     ADMIN(1),
     /** Fences of producers, which wait for a transaction coordinator that nothing else needs. */
-    FENCE(1);
+    FENCE(1),
+    /** Requests that only time the way to a broker; see {@link RoundTrips}. */
+    PING(1);
 
     /** The most connections to one broker. */
     final int width;

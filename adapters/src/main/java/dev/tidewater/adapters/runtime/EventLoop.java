@@ -2,6 +2,7 @@ package dev.tidewater.adapters.runtime;
 
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.ProcessorTime;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -40,6 +41,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private final long originNanos = System.nanoTime();
     private final Consumer<Throwable> onCrash;
     private final Thread thread;
+    private final ProcessorMeter processor = new ProcessorMeter();
     private long timersScheduled;
     private long actionStartNanos;
     private volatile long idleNanos;
@@ -61,6 +63,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public long idleNanos() {
         return idleNanos;
+    }
+
+    @Override
+    public ProcessorTime processorTime() {
+        return processor.read();
     }
 
     @Override
@@ -99,6 +106,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public void close() {
         stopped = true;
+        processor.close();
         LockSupport.unpark(thread);
         try {
             if (!isCurrent() && !thread.join(CLOSE_TIMEOUT)) {

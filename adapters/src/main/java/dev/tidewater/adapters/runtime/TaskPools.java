@@ -31,6 +31,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private final ExecutorService remoteReads;
     private final ExecutorService recovery;
     private final ExecutorService upkeep;
+    private final ExecutorService checkups;
     private final ExecutorService merges;
     private final ExecutorService longMerges;
     private final PauseMeter pauses;
@@ -52,6 +53,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.remoteReads = new GrowingPool(REMOTE_READERS, LowPriority.of(threads(threadPrefix + "remote-read-")));
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
+        this.checkups = new GrowingPool(1, threads(threadPrefix + "checkup-"));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
         this.longMerges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "long-merge-")));
     }
@@ -129,6 +131,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
             case REMOTE_READ -> remoteReads;
             case RECOVERY -> recovery;
             case UPKEEP -> upkeep;
+            case CHECKUP -> checkups;
             case MERGE -> merges;
             case LONG_MERGE -> longMerges;
         };

@@ -146,7 +146,7 @@ final class Leader implements RpcEndpoint.Handler {
         parts.reporting(planning::problems);
         parts.onStart(() -> markers.start(site));
         parts.onTick(assignments::tick);
-        parts.onTick(detector::tick);
+        parts.onStart(detector::start).onTick(detector::tick);
         parts.onStart(challenges::start).onTick(challenges::tick);
         parts.onStart(journal::start).reporting(journalReplacer::problems);
         parts.onTick(replies::tick);
@@ -285,6 +285,7 @@ final class Leader implements RpcEndpoint.Handler {
             repeats.onReport(report);
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
+            detector.onReport(member.get(), report);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.engine.port;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -33,6 +34,12 @@ public interface JournalLog {
 
     /** Says which client quota is delaying this process's calls, or did a few seconds ago, and how to raise it. */
     Optional<String> throttling();
+
+    /**
+     * Says at once how quick each broker has been since this was last called. It covers those that this node has used, those that were
+     * slow last time, and from the next call on the others named. A wait for replicas or for records makes a broker seem slow only once.
+     */
+    void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then);
 
     /** Appends one record of up to {@link Log#MAX_APPEND_BYTES}, with no key, and answers with its offset. */
     void append(Partition partition, byte[] record, Consumer<Result<Long>> then);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
@@ -59,6 +60,11 @@ public final class Lifetime {
         @Override
         public long idleNanos() {
             return outer.loop().idleNanos();
+        }
+
+        @Override
+        public ProcessorTime processorTime() {
+            return outer.loop().processorTime();
         }
 
         @Override
@@ -157,6 +163,11 @@ public final class Lifetime {
         @Override
         public void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
             outer.log().compareClocks(topic, record, whileAlive(then));
+        }
+
+        @Override
+        public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
+            outer.log().timeBrokers(others, whileAlive(then));
         }
 
         @Override

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** The engine's thread and its clocks. */
 public interface Loop {
-    /** Time for measuring intervals. It never goes back. */
+    /** Time for measuring intervals. It never goes back, and any thread may ask. */
     long nanos();
 
     /** The same, for intervals that a job has chosen. A test kit keeps these under the test's control. */
@@ -18,6 +18,11 @@ public interface Loop {
      */
     default long idleNanos() {
         return nanos();
+    }
+
+    /** Must be called on the engine's thread. */
+    default ProcessorTime processorTime() {
+        return ProcessorTime.UNKNOWN;
     }
 
     /** Time of day. It may jump. */

@@ -18,6 +18,8 @@ public interface Tasks {
 
         /** Snapshots, transfers and clean-up. */
         UPKEEP,
+        /** Timing the disk, which must wait behind nothing else. */
+        CHECKUP,
         /** Merging small runs: never urgent. */
         MERGE,
         /** Merging big runs, which can take minutes. */

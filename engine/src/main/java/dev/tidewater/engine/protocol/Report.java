@@ -31,6 +31,7 @@ import java.util.Optional;
  * @param repeats where late copies of its results have been written
  * @param lateCopies all that it watches for, if it has a release or a fallback. The job can go on from those with no journal to find them in
  * @param pendingOutputs what it knows of them, and its assignment does not
+ * @param checkup each is sent once
  */
 public record Report(
         @Field(1) Readiness stance,
@@ -59,4 +60,5 @@ public record Report(
         @Field(160) List<LateCopy> lateCopies,
         @Field(150) List<UnreadTime> unreadTimes,
         @Field(250) List<VerdictReport> verdicts,
-        @Field(260) List<PendingOutputs> pendingOutputs) {}
+        @Field(260) List<PendingOutputs> pendingOutputs,
+        @Field(350) Optional<Checkup> checkup) {}

@@ -19,6 +19,7 @@ import java.time.Duration;
  * @param collectionInterval how often the controller collects garbage
  * @param callTimeout how long one call of the job's code may keep the engine's thread, before it counts as hung
  * @param latencyObjective the job is unhealthy while an event has waited for longer than this
+ * @param slowWorkersPercent the share of the fleet, and at least one worker, that may be kept from work for being slow; 0 for none
  */
 public record Settings(
         Duration commitInterval,
@@ -33,7 +34,8 @@ public record Settings(
         Duration failureTimeout,
         Duration collectionInterval,
         Duration callTimeout,
-        Duration latencyObjective) {
+        Duration latencyObjective,
+        int slowWorkersPercent) {
 
     /** What one event may write and emit, with its key. The event that fills a commit can add this much to it. */
     public static final int MOST_EVENT_BYTES = 8 << 20;
@@ -94,7 +96,8 @@ public record Settings(
                 failureTimeout,
                 collectionInterval,
                 callTimeout,
-                Duration.ofSeconds(5));
+                Duration.ofSeconds(5),
+                5);
     }
 
     /** A worker's memory for all the input that it has asked for and not yet processed. */

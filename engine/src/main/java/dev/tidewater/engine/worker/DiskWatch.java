@@ -9,15 +9,19 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's disk, which notices when a write fails. It then tries to write a file as large as that one, again and again until it
- * can. It outlasts a term, so that a worker which has lost its ranges to a full disk is not given others.
+ * can. It outlasts a term, so that a worker which has lost its ranges to a full disk is not given others. It also times the disk.
  */
 final class DiskWatch implements Disk {
     private static final String PROBE = "probe";
+    private static final String TIMED = "timed";
     private static final int PIECE_BYTES = 64 << 10;
     private static final long MOST_PROBE_BYTES = 64 << 20;
+
+    private record Place(String name, long position) {}
 
     private final Ports ports;
     private final Settings settings;
@@ -27,6 +31,13 @@ final class DiskWatch implements Disk {
     private final AtomicLong refusedBytes = new AtomicLong();
 
     private Optional<String> fault = Optional.empty();
+
+    /** Where something has been read since the disk was last timed. */
+    private volatile @Nullable Place lastRead;
+
+    private volatile boolean timing;
+    private volatile long timedNanos;
+    private long timingSinceNanos;
 
     DiskWatch(Ports ports, Settings settings) {
         this.ports = ports;
@@ -42,8 +53,44 @@ final class DiskWatch implements Disk {
         return fault;
     }
 
+    /** Returns how long the disk took when it was last timed, or has taken so far, and times it again. */
+    long time() {
+        long now = ports.loop().nanos();
+        if (timing) {
+            return now - timingSinceNanos;
+        }
+        long last = timedNanos;
+        timing = true;
+        timingSinceNanos = now;
+        ports.tasks().submit(Tasks.Kind.CHECKUP, () -> touch(now), _ -> {});
+        return last;
+    }
+
+    /** The write may get no further than memory. So it also reads a file in use at some other place, as a miss would. */
+    private Result.Done touch(long startNanos) throws IOException {
+        Place read = lastRead;
+        lastRead = null;
+        try {
+            if (read != null) {
+                disk.read(read.name(), Math.floorMod(startNanos, read.position() + 1), 1);
+            }
+            try {
+                disk.write(TIMED, 0, new byte[1], 1);
+            } finally {
+                disk.delete(TIMED);
+            }
+            return Result.Done.DONE;
+        } finally {
+            timedNanos = ports.loop().nanos() - startNanos;
+            timing = false;
+        }
+    }
+
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
+        if (lastRead == null) {
+            lastRead = new Place(name, position);
+        }
         return disk.read(name, position, length);
     }
 

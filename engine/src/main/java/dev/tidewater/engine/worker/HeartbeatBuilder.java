@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
@@ -36,6 +37,7 @@ final class HeartbeatBuilder {
     private final UnreachedInputs unreachedInputs;
     private final Supplier<List<Problem>> problems;
     private final FallbackOffers fallbacks;
+    private final Checkups checkups;
     private final TroubleLog troubleLog = new TroubleLog();
 
     HeartbeatBuilder(
@@ -55,14 +57,21 @@ final class HeartbeatBuilder {
         this.guard = guard;
         this.scrubber = scrubber;
         this.stance = worker.readiness();
-        this.diskFault = worker.diskFault();
+        this.diskFault = worker.disk()::fault;
         this.unreachedInputs = worker.unreachedInputs();
         this.problems = problems;
         this.fallbacks = new FallbackOffers(workshop, ranges);
+        this.checkups = new Checkups(
+                facilities.ports(), facilities.settings(), worker.disk(), this::waitNanos, workshop.reportSoon());
+    }
+
+    void start() {
+        checkups.start();
     }
 
     Report forHeartbeat() {
-        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()), fallbacks.take());
+        Report report =
+                report(workshop.pulse().sampler().takeVitals(behindMillis()), fallbacks.take(), checkups.take());
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
         report.ranges().stream()
                 .filter(RangeStatus::mayFailToRead)
@@ -75,10 +84,20 @@ final class HeartbeatBuilder {
         Sampler sampler = workshop.pulse().sampler();
         return new TermFigures(
                 facilities.admission().term(),
-                report(Optional.empty(), List.of()),
+                report(Optional.empty(), List.of(), Optional.empty()),
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency());
+    }
+
+    private long waitNanos() {
+        long now = facilities.ports().loop().nanos();
+        long uncommittedNanos = ranges.stream()
+                .flatMap(range -> range.whileOpen().stream())
+                .mapToLong(range -> Math.max(range.oldestEventNanos(now), range.unreadNanos(now)))
+                .max()
+                .orElse(0);
+        return uncommittedNanos + workshop.committer().unpublishedNanos();
     }
 
     private long behindMillis() {
@@ -86,7 +105,7 @@ final class HeartbeatBuilder {
         return ranges.stream().mapToLong(range -> range.behindMillis(now)).max().orElse(0);
     }
 
-    private Report report(Optional<Vitals> vitals, List<Checkpoint> stored) {
+    private Report report(Optional<Vitals> vitals, List<Checkpoint> stored, Optional<Checkup> checkup) {
         Committer committer = workshop.committer();
         List<Checkpoint> released = ranges.stream()
                 .flatMap(range -> range.unloggedClosing().stream())
@@ -124,7 +143,8 @@ final class HeartbeatBuilder {
                 released.isEmpty() && stored.isEmpty() && pending.isEmpty() ? List.of() : outputs.lateCopies(),
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
-                pending);
+                pending,
+                checkup);
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

@@ -216,7 +216,7 @@ public final class Worker {
                 exchange,
                 controllers,
                 this::stance,
-                diskWatch::fault,
+                diskWatch,
                 unreachedInputs,
                 () -> onGranted.run());
     }

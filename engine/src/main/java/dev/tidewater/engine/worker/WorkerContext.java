@@ -9,7 +9,6 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.worker.call.CallTrace;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +25,6 @@ record WorkerContext(
         RpcEndpoint exchange,
         List<Address> controllers,
         Supplier<Readiness> readiness,
-        Supplier<Optional<String>> diskFault,
+        DiskWatch disk,
         UnreachedInputs unreachedInputs,
         Runnable onGranted) {}

@@ -193,6 +193,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 workshop, ranges.values(), snapshots, cuts, guard, scrubber, worker, parts::problems);
 
         parts.onStart(link::start);
+        parts.onStart(reports::start);
         parts.onStart(this::proveItCanCommit).reporting(committer::problems);
         parts.reporting(
                 () -> workshop.services().problem(facilities.admission().info().id()).stream()

@@ -20,7 +20,8 @@ public final class Overrides {
             Map.of("us", 1_000L, "ms", 1_000_000L, "s", 1_000_000_000L, "m", 60_000_000_000L, "h", 3_600_000_000_000L);
     private static final Map<String, Long> BYTES =
             Map.of("", 1L, "B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30);
-    private static final Set<String> MAY_BE_ZERO = Set.of("commit-interval", "transfer-bytes-per-second");
+    private static final Set<String> MAY_BE_ZERO =
+            Set.of("commit-interval", "transfer-bytes-per-second", "slow-workers-percent");
     private static final Set<String> PIECES = Set.of("transfer-chunk-bytes", "block-bytes");
     private static final int MOST_PIECE_BYTES = 4 << 20;
 
@@ -66,6 +67,13 @@ public final class Overrides {
         try {
             if (type == Duration.class) {
                 return Duration.ofNanos(quantity(name, text, NANOS, "a duration such as 10ms or 2s"));
+            }
+            if (name.endsWith("-percent")) {
+                long percent = quantity(name, text, Map.of("", 1L), "a whole number from 0 to 100");
+                if (percent > 100) {
+                    throw new ProblemException("--set " + name + "=" + text + ": give 100 at most");
+                }
+                return (int) percent;
             }
             long number = quantity(name, text, BYTES, "a size such as 4096 or 512MiB");
             if (name.equals("commit-bytes") && number > Settings.MOST_COMMIT_BYTES) {

@@ -123,6 +123,14 @@ abstract class StagedFleet {
         return problems().stream().filter(problem -> problem.is(code)).toList();
     }
 
+    /** Allows three seconds for it to be found, and one for the operator to ask. */
+    void awaitProblem(ProblemCode code, String words) {
+        world.timeline().runUntil(() -> !problems(code).isEmpty(), 4 * SECONDS);
+        assertThat(problems(code))
+                .as("among %s", problems())
+                .anyMatch(problem -> problem.text().contains(words));
+    }
+
     /** It rises whenever a worker that lives has been fenced, since that joins again. */
     long newestTerm() {
         return status().workers().stream()

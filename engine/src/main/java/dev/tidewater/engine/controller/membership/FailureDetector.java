@@ -34,6 +34,7 @@ public final class FailureDetector {
     private final MassSilence massSilence;
     private final TakeoverGrace grace;
     private final SickWorkers sickWorkers;
+    private final SlowWorkers slowWorkers;
 
     /** How many of the responsive terms have lately had an answer, and how many have not. */
     private long answered;
@@ -55,8 +56,18 @@ public final class FailureDetector {
         this.massSilence = new MassSilence(context.failureTimeoutNanos());
         this.grace = new TakeoverGrace(context, roster);
         this.sickWorkers = new SickWorkers(context, roster, storeLacksRuns, fence);
+        this.slowWorkers = new SlowWorkers(context, roster, storeLacksRuns, fence);
         this.lastTickNanos = context.nanos();
         this.nextStallFenceNanos = context.nanos();
+    }
+
+    public void start() {
+        slowWorkers.start();
+    }
+
+    /** May fence the term. */
+    public void onReport(Member member, Report report) {
+        slowWorkers.onReport(member, report);
     }
 
     /** One closed connection may be chance. A second, or a refusal to open another, is a process that has gone. */
@@ -105,6 +116,7 @@ public final class FailureDetector {
 
     public List<Problem> problems() {
         List<Problem> problems = new ArrayList<>(sickWorkers.problems());
+        problems.addAll(slowWorkers.problems());
         // While decisions wait for the log, so do the answers of those whom they concern.
         if (unanswered > 0 && context.decisions().problem().isEmpty()) {
             problems.addFirst(WorkerProblem.WORKERS_UNREACHABLE.of(

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.controller.membership;
 
-import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Reachability;
+import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
@@ -59,6 +59,13 @@ public final class HeartbeatTracker {
 
         /** What its last report showed to be wrong with it, and not with Kafka. */
         Optional<String> fault = Optional.empty();
+
+        Optional<Checkup> checkup = Optional.empty();
+
+        /** Goes up with each checkup that it fails, and down with each that it passes. */
+        int strikes;
+
+        boolean onProbation;
 
         private long firstHeardNanos = Long.MAX_VALUE;
         private long serial;
@@ -185,10 +192,11 @@ public final class HeartbeatTracker {
         return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
     }
 
-    /** Whether it has shown that it can commit, hears the leader, and has no trouble with its store, its disk or the way to an input. */
+    /** Whether it has shown that it can commit, hears the leader, is not on probation, and has no trouble with its store, its disk or the way to an input. */
     public boolean isFit(Term term) {
         return isResponsive(term)
                 && !of(term).unanswered
+                && !of(term).onProbation
                 && reportOf(term)
                         .filter(report -> report.counters().commits() > 0 && !isStalled(report))
                         .filter(report ->
@@ -207,12 +215,14 @@ public final class HeartbeatTracker {
 
     /** Whether any worker that could be given ranges is fit. If none is, the trouble is not one worker's, and none is passed over. */
     public boolean isAnyFit() {
-        ControlState state = context.state();
-        return state.members().stream()
-                .anyMatch(member -> isFit(member.term())
-                        && stanceOf(member.term()) != Readiness.STOPPING
-                        && !state.isDismissed(member)
-                        && !state.isOutdated(member));
+        return context.state().members().stream().anyMatch(this::canTakeRanges);
+    }
+
+    boolean canTakeRanges(Member member) {
+        return isFit(member.term())
+                && stanceOf(member.term()) != Readiness.STOPPING
+                && !context.state().isDismissed(member)
+                && !context.state().isOutdated(member);
     }
 
     private boolean isStalled(Report report) {

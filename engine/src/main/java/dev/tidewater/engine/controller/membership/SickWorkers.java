@@ -6,7 +6,6 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -111,9 +110,7 @@ final class SickWorkers {
                         .anyMatch(WAITS_FOR_FILES::contains);
         return alive.stream()
                 .filter(other -> other.role() == Role.SPARE || (isHeldUp && other.role() == Role.ACTIVE))
-                .filter(other -> !state.isDismissed(other) && !state.isOutdated(other))
-                .map(Member::term)
-                .anyMatch(term -> roster.isFit(term) && hasLasted(term) && roster.stanceOf(term) != Readiness.STOPPING);
+                .anyMatch(other -> roster.canTakeRanges(other) && hasLasted(other.term()));
     }
 
     private Optional<String> faultOf(Term term) {

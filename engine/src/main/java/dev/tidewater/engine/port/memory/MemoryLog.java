@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.RoundTrip;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.wire.ByteReader;
@@ -221,6 +222,12 @@ public class MemoryLog implements Log {
     @Override
     public void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
         then.accept(Result.ok(List.of(ClockGap.NONE)));
+    }
+
+    /** It has no brokers. */
+    @Override
+    public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
+        then.accept(Result.ok(List.of()));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol.problem;
 
 /** Problems with the brokers, the journal and the control log. */
 public enum KafkaProblem implements ProblemCode {
+    BROKER_SLOW,
     CONTROL_LOG_LOST,
     JOURNAL_CHECKPOINT_LOST,
     JOURNAL_LOST,

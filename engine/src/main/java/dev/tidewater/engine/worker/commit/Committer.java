@@ -286,6 +286,11 @@ public final class Committer {
         return recoveryPoints.current();
     }
 
+    /** How long the oldest commit that counts has had outputs to publish. */
+    public long unpublishedNanos() {
+        return progress.unpublishedNanos();
+    }
+
     /** How long the commit in flight has taken. */
     public long commitStalledNanos() {
         return journal.stalledNanos();

@@ -57,6 +57,10 @@ final class PublishProgress {
         }
     }
 
+    long unpublishedNanos() {
+        return awaited.isEmpty() ? 0 : loop.nanos() - awaited.getFirst().countedNanos();
+    }
+
     boolean isSlow() {
         return isSlow;
     }

@@ -77,6 +77,7 @@ public final class InputQueue {
     }
 
     private static final long UNSEEN = -1;
+    private static final long LONGEST_IDLE_READ_NANOS = 600_000_000;
     private static final long HELD_RETRY_NANOS = 1_000_000_000;
 
     /** A record's time may take a call of the job's function, so a batch is given this long. The rest of it is read again. */
@@ -104,6 +105,7 @@ public final class InputQueue {
     private Watermark readWatermark = Watermark.NONE;
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
+    private long offeredNanos;
     private long queuedBytes;
     private int nextRecordBytes;
 
@@ -140,6 +142,7 @@ public final class InputQueue {
     /** Reading begins at a guess, or not at all if that is negative, until {@link #start} gives the true offset. */
     InputQueue(Range range, long offsetHint, PartitionCheck partitionCheck, LongSupplier nanos) {
         this.nanos = nanos;
+        this.offeredNanos = nanos.getAsLong();
         this.partitionCheck = partitionCheck;
         this.range = range;
         this.readOffset = offsetHint;
@@ -294,6 +297,12 @@ public final class InputQueue {
     /** How long this term has known of the record at a committed offset, read or not. The offset must not go back. */
     public long ageNanos(long committedOffset, long nowNanos) {
         return heldBack && isEmpty() ? 0 : arrivals.ageNanos(committedOffset, nowNanos);
+    }
+
+    /** How long events may have waited unseen, since it has run dry and no read succeeds. */
+    public long unreadNanos(long nowNanos) {
+        long sinceNanos = nowNanos - offeredNanos;
+        return isEmpty() && sinceNanos > LONGEST_IDLE_READ_NANOS ? sinceNanos : 0;
     }
 
     /** How much is left of a preload file cannot be told from its offsets, so it counts as the whole partition. */
@@ -484,6 +493,7 @@ public final class InputQueue {
         Records records = batch.records();
         endOffset = Math.max(endOffset, records.endOffset());
         arrivals.onEnd(endOffset, batch.readNanos());
+        offeredNanos = batch.readNanos();
         offered = true;
         watchedEnd = UNSEEN;
         if (!reaches(batch) || reading == RangeStatus.Reading.TRUNCATED) {

@@ -290,6 +290,11 @@ public final class RangeProcessor {
         return input.ageNanos(counted.offset(), nowNanos);
     }
 
+    /** See {@link InputQueue#unreadNanos}. */
+    public long unreadNanos(long nowNanos) {
+        return input.unreadNanos(nowNanos);
+    }
+
     RangeStatus status() {
         Optional<LoopingCall> looping = window.looping();
         return new RangeStatus(

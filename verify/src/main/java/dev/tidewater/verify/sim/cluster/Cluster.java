@@ -244,7 +244,7 @@ public final class Cluster {
                 loop,
                 new SimLog(world, kafka, loop, scenario.logTimeoutNanos()),
                 endpoint,
-                new SimTasks(world, loop, session),
+                new SimTasks(world, loop, session, machine.disk()),
                 machine.disk(),
                 session,
                 world.dice().generator(),

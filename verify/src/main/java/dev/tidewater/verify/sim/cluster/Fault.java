@@ -53,6 +53,8 @@ public enum Fault {
     LOSE_OBJECTS,
     /** A machine's store is swapped for an empty one, or for an old copy. */
     WRONG_STORE,
+    /** One machine is denied the processor, has a slow or hung disk, or reaches some brokers late or not at all. */
+    SLOW_MACHINE,
     DISK_FULL,
     FLAKY_DISKS,
     FLIP_LOCAL_BITS,

@@ -135,6 +135,10 @@ final class Sabotage {
                                         .filter(_ -> dice.chance(0.3))
                                         .toList()));
             case WRONG_STORE -> swapStore(victim);
+            case SLOW_MACHINE ->
+                endLater(
+                        "the slowness of " + victim,
+                        dice.pick(List.of(SlowMachine.values())).afflict(world, victim));
             case DISK_FULL -> endLater("full disk", victim.disk().fill());
             case FLAKY_DISKS -> raise(Mishap.DISK_ERROR, Mishap.DISK_MISWRITE);
             case FLIP_LOCAL_BITS -> victim.disk().flipBits();

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
@@ -20,6 +21,7 @@ public final class SimDisk implements Disk {
 
     private NavigableMap<String, byte[]> image = new TreeMap<>();
     private int fillers;
+    private long delayNanos;
 
     public SimDisk(World world) {
         this.world = world;
@@ -70,6 +72,24 @@ public final class SimDisk implements Disk {
     private void failNowAndThen(String name) throws IOException {
         if (world.weather().strikes(Mishap.DISK_ERROR)) {
             throw new IOException(name + ": input/output error");
+        }
+    }
+
+    /** Every task that may use it waits this long first. Returns what ends that, for those that wait too. */
+    public Runnable slowDown(long nanos) {
+        delayNanos += nanos;
+        return () -> delayNanos -= nanos;
+    }
+
+    void whenReady(Runnable task) {
+        awaitFrom(world.timeline().now(), task);
+    }
+
+    private void awaitFrom(long startNanos, Runnable task) {
+        if (world.timeline().now() - startNanos >= delayNanos) {
+            task.run();
+        } else {
+            world.timeline().after(20 * Timeline.MILLIS, () -> awaitFrom(startNanos, task));
         }
     }
 

@@ -202,7 +202,11 @@ public final class SimKafka {
     }
 
     Broker leaderOf(Partition partition) {
-        return brokers.get(Math.floorMod(partition.topic().hashCode() + partition.index(), BROKERS));
+        return brokers.get(brokerOf(partition));
+    }
+
+    public static int brokerOf(Partition partition) {
+        return Math.floorMod(partition.topic().hashCode() + partition.index(), BROKERS);
     }
 
     /** Hands a request to a partition's leader, if there is one. */
@@ -246,6 +250,10 @@ public final class SimKafka {
         private int losses;
         private int pauses;
         private int stalls;
+
+        boolean answers() {
+            return losses == 0 && pauses == 0;
+        }
 
         /** Requests fail until other brokers have taken over, without some of what was not yet replicated. */
         public Runnable lose() {

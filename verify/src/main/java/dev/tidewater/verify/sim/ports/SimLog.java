@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Result.Done;
+import dev.tidewater.engine.port.RoundTrip;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.wire.ByteReader;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,6 +51,7 @@ public final class SimLog implements Log {
     private final BrokerClock clock;
     private final LeaderClock leaderClock = new LeaderClock();
     private final SimPace pace;
+    private final SimLinks links;
     private final Map<Partition, SimSockets> sockets = new HashMap<>();
 
     /** A real client opens them when its term begins. */
@@ -58,6 +61,7 @@ public final class SimLog implements Log {
         this.world = world;
         this.kafka = kafka;
         this.loop = loop;
+        this.links = new SimLinks(world, kafka, loop.host());
         this.pace = new SimPace(world, loop, timeoutNanos);
         this.clock = new BrokerClock(() -> Moment.now(loop));
         this.firstSockets = SimSockets.opened(0, loop.nanos());
@@ -107,6 +111,11 @@ public final class SimLog implements Log {
                 answer.accept(Result.ok(leader.nowMillis()));
             });
         }
+    }
+
+    @Override
+    public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
+        then.accept(Result.ok(links.time()));
     }
 
     @Override
@@ -531,13 +540,16 @@ public final class SimLog implements Log {
 
     private <T> Consumer<Consumer<Result<T>>> atLeaderOf(
             Partition partition, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
-        return answer -> kafka.route(partition, answer, current -> {
-            SimPartition leader = kafka.reachedBy(this, partition, current);
-            if (leader.isFrozen() && leader.extent().end() < current.extent().end()) {
-                world.coverage().reached(Situation.DEPOSED_LEADER_ASKED_WHILE_BEHIND);
-            }
-            request.accept(leader, answer);
-        });
+        return answer -> links.carry(
+                partition,
+                () -> kafka.route(partition, answer, current -> {
+                    SimPartition leader = kafka.reachedBy(this, partition, current);
+                    if (leader.isFrozen()
+                            && leader.extent().end() < current.extent().end()) {
+                        world.coverage().reached(Situation.DEPOSED_LEADER_ASKED_WHILE_BEHIND);
+                    }
+                    request.accept(leader, answer);
+                }));
     }
 
     /** For what the real adapter asks the other replicas about, who know when the leader has been deposed. */

@@ -3,11 +3,13 @@ package dev.tidewater.verify.sim.ports;
 import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.ProcessorTime;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * One life of a process. All that it does and hears passes through here, so it can be killed or paused between any two
@@ -30,6 +32,7 @@ public final class SimLoop implements Loop {
     /** Keeps a process that reschedules itself at once from stopping time. */
     private static final long TURN_NANOS = 20 * Timeline.MICROS;
 
+    private static final long STARVED_NANOS = 200 * Timeline.MILLIS;
     private static final long MOST_LEAD_NANOS = 5 * Timeline.MILLIS;
 
     private final World world;
@@ -46,6 +49,9 @@ public final class SimLoop implements Loop {
     private long clockNanos;
     private long wallSkewMillis;
     private int pauses;
+    private long pausedAtNanos;
+    private long deniedNanos;
+    private long usedNanos;
     private int longCalls;
     private boolean onAnotherThread;
     private int suspensions;
@@ -67,6 +73,12 @@ public final class SimLoop implements Loop {
         long now = steadyNanos();
         clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
         return nanosOrigin + clockNanos;
+    }
+
+    /** Only a pause denies it the processor, and only its own background work uses any. */
+    @Override
+    public ProcessorTime processorTime() {
+        return new ProcessorTime(deniedNanos, usedNanos);
     }
 
     /** Some calls cannot be suspended, as under a native frame, and in some processes none can. */
@@ -151,8 +163,30 @@ public final class SimLoop implements Loop {
 
     /** Returns what wakes the process. */
     public Runnable pause() {
-        pauses++;
+        if (pauses++ == 0) {
+            pausedAtNanos = steadyNanos();
+        }
         return this::resume;
+    }
+
+    /**
+     * Lets the engine run for a hundredth of the time. Returns what ends that.
+     *
+     * @param byItsOwnThreads whether the rest goes to this process's compiler or collector, and not to a neighbour
+     */
+    public Runnable starve(boolean byItsOwnThreads) {
+        boolean[] ended = {false};
+        stutter(byItsOwnThreads, () -> ended[0]);
+        return () -> ended[0] = true;
+    }
+
+    private void stutter(boolean byItsOwnThreads, BooleanSupplier ended) {
+        if (alive && !ended.getAsBoolean()) {
+            Runnable wake = pause();
+            usedNanos += byItsOwnThreads ? STARVED_NANOS : 0;
+            world.timeline().after(STARVED_NANOS, wake);
+            world.timeline().after(STARVED_NANOS * 101 / 100, () -> stutter(byItsOwnThreads, ended));
+        }
     }
 
     /** A pause of the whole machine, in which the monotonic clock stands still. Returns what wakes it. */
@@ -181,7 +215,9 @@ public final class SimLoop implements Loop {
     }
 
     private void resume() {
-        pauses--;
+        if (--pauses == 0) {
+            deniedNanos += steadyNanos() - pausedAtNanos;
+        }
         while (pauses == 0 && !heldBeside.isEmpty()) {
             runBeside(heldBeside.remove());
         }

@@ -18,8 +18,10 @@ public final class SimTasks implements Tasks {
     private final World world;
     private final SimLoop loop;
     private final SimStore.Session store;
+    private final SimDisk disk;
 
-    public SimTasks(World world, SimLoop loop, SimStore.Session store) {
+    public SimTasks(World world, SimLoop loop, SimStore.Session store, SimDisk disk) {
+        this.disk = disk;
         this.world = world;
         this.loop = loop;
         this.store = store;
@@ -27,10 +29,20 @@ public final class SimTasks implements Tasks {
 
     @Override
     public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
-        loop.runAfter(delayNanos(kind), () -> {
+        Runnable run = () -> {
             Result<T> result = attempt(task);
             loop.runAfter(delayNanos(kind) + store.takeNanosSpent(), () -> then.accept(result));
-        });
+        };
+        world.timeline()
+                .after(
+                        delayNanos(kind),
+                        () -> disk.whenReady(() -> {
+                            if (kind == Kind.CHECKUP) {
+                                loop.runBeside(run);
+                            } else {
+                                loop.run(run);
+                            }
+                        }));
     }
 
     /** Most replies are quick. Some are failures, and some never come. */
@@ -65,11 +77,11 @@ public final class SimTasks implements Tasks {
             return world.longDelayNanos();
         }
         long most = switch (kind) {
-            case LOCAL_READ, REMOTE_READ -> Timeline.MILLIS;
+            case LOCAL_READ, REMOTE_READ, CHECKUP -> Timeline.MILLIS;
             case RECOVERY, UPKEEP -> 15 * Timeline.MILLIS;
             case MERGE -> 150 * Timeline.MILLIS;
             case LONG_MERGE -> 600 * Timeline.MILLIS;
         };
-        return world.dice().uniform(10 * Timeline.MICROS, most);
+        return kind == Kind.CHECKUP ? most : world.dice().uniform(10 * Timeline.MICROS, most);
     }
 }

@@ -8,7 +8,10 @@ import java.util.Set;
 public final class Slowness {
     private record Quota(Set<String> hosts, long pauseNanos) {}
 
+    private record LateLink(String host, Set<Integer> brokers, long nanos) {}
+
     private final List<Quota> quotas = new ArrayList<>();
+    private final List<LateLink> lateLinks = new ArrayList<>();
     private long distanceNanos;
     private long followerLagNanos;
 
@@ -29,6 +32,21 @@ public final class Slowness {
         Quota quota = new Quota(hosts, pauseNanos);
         quotas.add(quota);
         return () -> quotas.remove(quota);
+    }
+
+    /** One host's requests to these brokers are this much longer on their way. From {@link World#LONGEST_DELAY_NANOS} on, they are lost. */
+    public Runnable delayLink(String host, Set<Integer> brokers, long nanos) {
+        LateLink link = new LateLink(host, brokers, nanos);
+        lateLinks.add(link);
+        return () -> lateLinks.remove(link);
+    }
+
+    public long linkNanos(String host, int broker) {
+        long nanos = 0;
+        for (LateLink link : lateLinks) {
+            nanos += link.host().equals(host) && link.brokers().contains(broker) ? link.nanos() : 0;
+        }
+        return nanos;
     }
 
     public long distanceNanos() {

@@ -1,0 +1,47 @@
+package dev.tidewater.adapters.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tidewater.engine.port.ProcessorTime;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Measures the {@link ProcessorTime} of the thread that asks. A thread is denied the processor while its whole process stands still, and
+ * while it is ready and others have the cores. Only Linux tells the second. A thread that sleeps or waits for a lock is denied nothing.
+ */
+final class ProcessorMeter implements AutoCloseable {
+    private static final Path SCHEDULER_FIGURES = Path.of("/proc/thread-self/schedstat");
+
+    private final PauseMeter pauses = new PauseMeter(System::nanoTime);
+    private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final boolean hasSchedulerFigures = Files.isReadable(SCHEDULER_FIGURES);
+    private long pausedNanos;
+    private long queuedNanos;
+    private long deniedNanos;
+
+    ProcessorTime read() {
+        long paused = pauses.read().pausedNanos();
+        long queued = hasSchedulerFigures ? readQueuedNanos() : 0;
+        // A long wait for a core shows in both.
+        deniedNanos += Math.max(paused - pausedNanos, queued - queuedNanos);
+        pausedNanos = paused;
+        queuedNanos = queued;
+        return new ProcessorTime(deniedNanos, system.getProcessCpuTime());
+    }
+
+    @Override
+    public void close() {
+        pauses.close();
+    }
+
+    private long readQueuedNanos() {
+        try {
+            return Long.parseLong(Files.readString(SCHEDULER_FIGURES).split(" ", -1)[1]);
+        } catch (IOException _) {
+            // As when the process has no file descriptor left. The next reading makes up for it.
+            return queuedNanos;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.port.RoundTrip;
+import dev.tidewater.engine.protocol.Checkup;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Finds what a worker's checkup shows to be slow, both in itself and beside the other workers'. */
+final class PeerComparison {
+    private static final int TIMES_THE_PEERS = 4;
+
+    /** A move may fill a worker's disk queue and its link, and makes it ask for more of a crowded machine than its peers do. */
+    private static final int TIMES_SLOWER_IN_A_MOVE = 6;
+
+    private static final long STOLEN_PERCENT_IN_A_MOVE = 80;
+
+    private final SlowBrokers brokers;
+
+    PeerComparison(SlowBrokers brokers) {
+        this.brokers = brokers;
+    }
+
+    /** Whether it is slow in itself. That needs nobody else's word, so it counts from the first checkup that shows it. */
+    static boolean fails(Checkup own, boolean moving) {
+        return lacksProcessor(own, moving)
+                || hasSlowDisk(own, moving)
+                || slowTrips(own, moving).findAny().isPresent();
+    }
+
+    Optional<Ailment> ailmentOf(Checkup own, boolean moving, List<Checkup> peers) {
+        if (lacksProcessor(own, moving) && standsOut(own, peers, Checkup::stolenPercent)) {
+            return Optional.of(
+                    new Ailment(Ailment.Part.PROCESSOR, "its machine denies it the processor most of the time"));
+        }
+        if (hasSlowDisk(own, moving) && standsOut(own, peers, Checkup::diskMillis)) {
+            return Optional.of(new Ailment(Ailment.Part.DISK, "its disk answers late or not at all"));
+        }
+        return slowTrips(own, moving)
+                .filter(trip -> brokers.millisIfSound(trip.broker())
+                        .filter(millis -> trip.millis() >= TIMES_THE_PEERS * millis)
+                        .isPresent())
+                .findFirst()
+                .map(trip -> new Ailment(
+                        Ailment.Part.NETWORK, "it reaches the broker at " + trip.broker() + " late or not at all"));
+    }
+
+    /** Of two in the middle it takes the higher, which favours the accused. */
+    static long median(List<Checkup> checkups, ToLongFunction<Checkup> figure) {
+        return checkups.stream()
+                .mapToLong(figure)
+                .sorted()
+                .skip(checkups.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static boolean standsOut(Checkup own, List<Checkup> peers, ToLongFunction<Checkup> figure) {
+        return figure.applyAsLong(own) >= TIMES_THE_PEERS * median(peers, figure);
+    }
+
+    private static boolean lacksProcessor(Checkup own, boolean moving) {
+        return own.stolenPercent() >= (moving ? STOLEN_PERCENT_IN_A_MOVE : Checkup.SLOW_STOLEN_PERCENT);
+    }
+
+    private static boolean hasSlowDisk(Checkup own, boolean moving) {
+        return own.diskMillis() >= Checkup.SLOW_DISK_MILLIS * (moving ? TIMES_SLOWER_IN_A_MOVE : 1);
+    }
+
+    private static Stream<RoundTrip> slowTrips(Checkup own, boolean moving) {
+        return own.slowBrokers().stream()
+                .filter(trip -> trip.millis() >= RoundTrip.SLOW_MILLIS * (moving ? TIMES_SLOWER_IN_A_MOVE : 1));
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tidewater.engine.controller.membership;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The workers that are given no ranges because they were slow. It goes by their ids, so a new term or a new process changes nothing. A worker
+ * is let off once it has been well for a whole period, and the period doubles each time that it comes back.
+ */
+final class Probation {
+    private static final int TIMEOUTS_OF_FIRST_PERIOD = 20;
+    private static final int MAX_DOUBLINGS = 6;
+    private static final long FORGOTTEN_AFTER_NANOS = Duration.ofHours(2).toNanos();
+
+    private static final class Entry {
+        final Ailment ailment;
+        final int doublings;
+        boolean serving = true;
+        long wellSinceNanos;
+        long heardNanos;
+
+        Entry(Ailment ailment, int doublings, long nowNanos) {
+            this.ailment = ailment;
+            this.doublings = doublings;
+            this.wellSinceNanos = nowNanos;
+            this.heardNanos = nowNanos;
+        }
+    }
+
+    private final long timeoutNanos;
+    private final long firstPeriodNanos;
+    private final Map<String, Entry> byId = new HashMap<>();
+
+    Probation(long timeoutNanos) {
+        this.timeoutNanos = timeoutNanos;
+        this.firstPeriodNanos = TIMEOUTS_OF_FIRST_PERIOD * timeoutNanos;
+    }
+
+    void begin(String id, Ailment ailment, long nowNanos) {
+        byId.values().removeIf(entry -> nowNanos - entry.heardNanos > FORGOTTEN_AFTER_NANOS);
+        Entry earlier = byId.get(id);
+        byId.put(
+                id, new Entry(ailment, earlier == null ? 0 : Math.min(earlier.doublings + 1, MAX_DOUBLINGS), nowNanos));
+    }
+
+    /** Time in which it was not heard from is not time in which it was well. */
+    void onCheckup(String id, boolean isWell, long nowNanos) {
+        Entry entry = byId.get(id);
+        if (entry != null && entry.serving) {
+            if (!isWell || nowNanos - entry.heardNanos > 2 * timeoutNanos) {
+                entry.wellSinceNanos = nowNanos;
+            }
+            entry.heardNanos = nowNanos;
+            entry.serving = nowNanos - entry.wellSinceNanos < firstPeriodNanos << entry.doublings;
+        }
+    }
+
+    Optional<Ailment> of(String id) {
+        return Optional.ofNullable(byId.get(id)).filter(entry -> entry.serving).map(entry -> entry.ailment);
+    }
+
+    /** One whose machine has been taken away soon makes room for another. */
+    long count(long nowNanos) {
+        return byId.values().stream()
+                .filter(entry -> entry.serving && nowNanos - entry.heardNanos < firstPeriodNanos)
+                .count();
+    }
+}
