@@ -1,0 +1,74 @@
+package dev.tidewater.adapters.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidewater.engine.port.RoundTrip;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+class RoundTripsTest {
+    private static final Endpoint BROKER = new Endpoint("b1", 9092);
+
+    private long nowMillis;
+    private int pings;
+    private final RoundTrips trips = new RoundTrips(() -> nowMillis, this::ping);
+
+    @Test
+    void aBrokerThatAnswersAnyCallQuicklyIsNotPinged() {
+        call(Lane.APPEND, 200);
+        call(Lane.READ, 2);
+
+        assertThat(read()).containsExactly(2L);
+        assertThat(pings).isZero();
+    }
+
+    @Test
+    void aBrokerThatOnlyWaitsForItsReplicasSeemsSlowOnce() {
+        call(Lane.APPEND, 240);
+        assertThat(read()).containsExactly(240L);
+
+        for (int round = 0; round < 3; round++) {
+            trips.onEnded(BROKER, Lane.PING, nowMillis++, true);
+            call(Lane.APPEND, 240);
+            assertThat(read()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void aBrokerThatRefusesIsPingedUntilItAnswersThoughNothingElseGoesThere() {
+        trips.onCall(BROKER, Lane.READ);
+        trips.onEnded(BROKER, Lane.READ, 0, false);
+        for (long silence = 250; silence <= 750; silence += 250) {
+            nowMillis = silence;
+            assertThat(read()).containsExactly(silence);
+            trips.onEnded(BROKER, Lane.PING, nowMillis, silence == 750);
+        }
+
+        assertThat(read()).containsExactly(0L);
+        assertThat(read()).isEmpty();
+        assertThat(pings).isEqualTo(3);
+    }
+
+    @Test
+    void onlyMembersOfTheClusterArePingedOnRequest() {
+        assertThat(trips.read(List.of(BROKER), Set.of("elsewhere:1"))).isEmpty();
+        assertThat(pings).isZero();
+
+        assertThat(trips.read(List.of(BROKER), Set.of("b1:9092"))).isEmpty();
+        assertThat(pings).isOne();
+    }
+
+    private void ping(Endpoint broker) {
+        pings++;
+        trips.onCall(broker, Lane.PING);
+    }
+
+    private void call(Lane lane, long millis) {
+        trips.onCall(BROKER, lane);
+        nowMillis += millis;
+        trips.onEnded(BROKER, lane, nowMillis - millis, true);
+    }
+
+    private List<Long> read() {
+        return trips.read(List.of(BROKER), Set.of()).stream().map(RoundTrip::millis).toList();
+    }
+}
