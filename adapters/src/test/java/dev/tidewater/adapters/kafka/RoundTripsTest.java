@@ -1,10 +1,12 @@
 package dev.tidewater.adapters.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.engine.port.RoundTrip;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+
 class RoundTripsTest {
     private static final Endpoint BROKER = new Endpoint("b1", 9092);
 
@@ -69,6 +71,8 @@ class RoundTripsTest {
     }
 
     private List<Long> read() {
-        return trips.read(List.of(BROKER), Set.of()).stream().map(RoundTrip::millis).toList();
+        return trips.read(List.of(BROKER), Set.of()).stream()
+                .map(RoundTrip::millis)
+                .toList();
     }
 }

@@ -92,12 +92,12 @@ final class HeartbeatBuilder {
 
     private long waitNanos() {
         long now = facilities.ports().loop().nanos();
-        long uncommittedNanos = ranges.stream()
+        long unpublishedNanos = workshop.committer().unpublishedNanos();
+        return ranges.stream()
                 .flatMap(range -> range.whileOpen().stream())
-                .mapToLong(range -> Math.max(range.oldestEventNanos(now), range.unreadNanos(now)))
+                .mapToLong(range -> Math.max(range.oldestEventNanos(now) + unpublishedNanos, range.unreadNanos(now)))
                 .max()
                 .orElse(0);
-        return uncommittedNanos + workshop.committer().unpublishedNanos();
     }
 
     private long behindMillis() {

@@ -139,15 +139,16 @@ class SlowWorkersTest extends StagedFleet {
     }
 
     /** As when every container is throttled at its limit. */
-@Test
-void anOverloadedJobIsNotOneMachinesFaultThoughTheSpareIsWell() {
-startUnderLoad(3, 1);
-activeWorkers().forEach(machine -> SlowMachine.STOLEN_PROCESSOR.afflict(world, machine));
+    @Test
+    void anOverloadedJobIsNotOneMachinesFaultThoughTheSpareIsWell() {
+        startUnderLoad(3, 1);
+        activeWorkers().forEach(machine -> SlowMachine.STOLEN_PROCESSOR.afflict(world, machine));
 
-assertNobodyWasBlamed();
-}
+        assertNobodyWasBlamed();
+    }
 
-@ParameterizedTest @EnumSource(names = { "SLOW_DISK", "LATE_LINK"})
+    @ParameterizedTest
+    @EnumSource(names = {"SLOW_DISK", "LATE_LINK"})
     void whatEveryBusyWorkerSuffersIsNotOneMachinesFaultThoughTheSpareIsWell(SlowMachine trouble) {
         startUnderLoad(3, 1);
         activeWorkers().forEach(machine -> trouble.afflict(world, machine));
