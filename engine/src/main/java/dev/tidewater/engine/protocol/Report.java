@@ -62,4 +62,5 @@ public record Report(
         @Field(150) List<UnreadTime> unreadTimes,
         @Field(250) List<VerdictReport> verdicts,
         @Field(260) List<PendingOutputs> pendingOutputs,
-        @Field(261) List<String> scatteredOutputs, @Field(350) Optional<Checkup> checkup) {}
+        @Field(261) List<String> scatteredOutputs,
+        @Field(350) Optional<Checkup> checkup) {}

@@ -144,7 +144,8 @@ final class HeartbeatBuilder {
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending,
-                outputs.topicsOutOfScope(), checkup);
+                outputs.topicsOutOfScope(),
+                checkup);
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
