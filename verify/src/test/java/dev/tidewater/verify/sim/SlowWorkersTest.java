@@ -52,7 +52,7 @@ class SlowWorkersTest extends StagedFleet {
         cure.run();
         slow.kill();
         cluster.boot(slow);
-        pass(25);
+        pass(8);
         assertThat(activeWorkers()).doesNotContain(slow);
         pass(15);
 

@@ -10,8 +10,12 @@ import java.util.Optional;
  * is let off once it has been well for a whole period, and the period doubles each time that it comes back.
  */
 final class Probation {
-    private static final int TIMEOUTS_OF_FIRST_PERIOD = 20;
-    private static final int MAX_DOUBLINGS = 6;
+    private static final int TIMEOUTS_OF_FIRST_PERIOD = 6;
+
+    /** A job may be short of the worker meanwhile, and is promised to be well within three minutes of its last fault. */
+    private static final int MAX_DOUBLINGS = 4;
+
+    private static final int TIMEOUTS_UNTIL_GONE = 20;
     private static final long FORGOTTEN_AFTER_NANOS = Duration.ofHours(2).toNanos();
 
     private static final class Entry {
@@ -64,7 +68,7 @@ final class Probation {
     /** One whose machine has been taken away soon makes room for another. */
     long count(long nowNanos) {
         return byId.values().stream()
-                .filter(entry -> entry.serving && nowNanos - entry.heardNanos < firstPeriodNanos)
+                .filter(entry -> entry.serving && nowNanos - entry.heardNanos < TIMEOUTS_UNTIL_GONE * timeoutNanos)
                 .count();
     }
 }
