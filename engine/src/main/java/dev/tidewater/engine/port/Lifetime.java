@@ -168,6 +168,11 @@ public final class Lifetime {
         @Override
         public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
             outer.log().timeBrokers(others, whileAlive(then));
+    }
+
+    @Override
+        public void allowZstd() {
+            outer.log().allowZstd();
         }
 
         @Override

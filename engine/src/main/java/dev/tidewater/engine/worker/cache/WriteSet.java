@@ -64,12 +64,6 @@ public final class WriteSet {
         key.held = null;
     }
 
-    /** The length of the value if just one was set, and otherwise -1. */
-    int soleValueLength() {
-        byte[] value = values.size() == 1 && deletions.isEmpty() ? values.getFirst() : null;
-        return value == null ? -1 : value.length;
-    }
-
     /** Encodes the writes as cells, with their deletions. */
     public void writeTo(CellWriter cells) {
         if (!deletions.isEmpty()) {
@@ -94,6 +88,17 @@ public final class WriteSet {
         }
         bytes = 0;
         unencoded = null;
+    }
+
+    /** Becomes a copy of another. */
+    public void setTo(WriteSet other) {
+        clear();
+        names.addAll(other.names);
+        values.addAll(other.values);
+        other.deletedRanges().forEach(deleted -> deletions.add(deleted.from(), deleted.until(), 0));
+        unencoded = other.unencoded;
+        bytes = other.bytes;
+        version++;
     }
 
     /** Deletes all the cells between two names, which must not include a whole state. */

@@ -119,6 +119,9 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void allowZstd() {}
+
+    @Override
     public Optional<String> throttling() {
         return pace.throttling();
     }
