@@ -168,9 +168,9 @@ public final class Lifetime {
         @Override
         public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
             outer.log().timeBrokers(others, whileAlive(then));
-    }
+        }
 
-    @Override
+        @Override
         public void allowZstd() {
             outer.log().allowZstd();
         }
