@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** The engine's thread and its clocks. */
 public interface Loop {
-    /** Time for measuring intervals. It never goes back. */
+    /** Time for measuring intervals. It never goes back, and any thread may ask. */
     long nanos();
 
     /** The same, for intervals that a job has chosen. A test kit keeps these under the test's control. */
@@ -23,6 +23,11 @@ public interface Loop {
     /** How much of {@link #nanos} it has run on a core. Only the loop's own thread may ask. */
     default long cpuNanos() {
         return nanos() - idleNanos();
+    }
+
+    /** Must be called on the engine's thread. */
+    default ProcessorTime processorTime() {
+        return ProcessorTime.UNKNOWN;
     }
 
     /** Time of day. It may jump. */
