@@ -52,9 +52,18 @@ final class LayeredRead {
                 from = CellNames.later(from, startOfLastBlocks(layer, key, from, until, query.wantedBytes()));
             }
         }
+        // The page goes on to the next cell. Otherwise scans from a rising bound would each load a sliver, and walk all the others'.
         return Lookup.of(new PageQuery(query.key(), from, until, Integer.MAX_VALUE))
-                .notBeyond(until)
+                .notBeyond(last != null && isCovered ? last.until() : nextDeletionFrom(until, deletions))
                 .readFrom(layers);
+    }
+
+    private static byte[] nextDeletionFrom(byte[] name, RangeDeletions deletions) {
+        if (deletions.covering(name) != null) {
+            return name;
+        }
+        Stretch next = deletions.after(name);
+        return next == null ? CellNames.LAST : next.from();
     }
 
     private static byte[] startOfLastBlocks(SstReader layer, Key key, byte[] from, byte[] until, int wantedBytes)
