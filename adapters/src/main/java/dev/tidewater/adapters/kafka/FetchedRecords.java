@@ -37,6 +37,10 @@ final class FetchedRecords {
     /** A batch's offset and length. */
     private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
 
+    private static final int ATTRIBUTES_AT = 21;
+    private static final int COMPRESSION_BITS = 0x07;
+    private static final int SMALL_BYTES = 32 << 10;
+
     /** @param hard whether even the first record must fit */
     record Wanted(Partition partition, long offset, int maxBytes, boolean hard) {}
 
@@ -121,6 +125,21 @@ final class FetchedRecords {
         ByteBuffer bytes = bytesOf(share);
         return bytes.remaining() >= PREFIX_BYTES
                 && bytes.getInt(bytes.position() + Long.BYTES) <= bytes.remaining() - PREFIX_BYTES;
+    }
+
+    /** Whether decoding it takes about as long as handing it to another thread and back. */
+    static boolean isSmallAndUncompressed(PartitionData share) {
+        ByteBuffer bytes = bytesOf(share).slice();
+        if (bytes.limit() > SMALL_BYTES) {
+            return false;
+        }
+        for (long at = 0; at + ATTRIBUTES_AT + Short.BYTES <= bytes.limit(); ) {
+            if ((bytes.getShort((int) at + ATTRIBUTES_AT) & COMPRESSION_BITS) != 0) {
+                return false;
+            }
+            at += PREFIX_BYTES + Integer.toUnsignedLong(bytes.getInt((int) at + Long.BYTES));
+        }
+        return true;
     }
 
     /** The same share in an array of its own. */

@@ -19,7 +19,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * Unpacks what has been fetched, away from the I/O thread, which carries the commits too. Each kind of read has a thread, so
- * that none waits for a slower kind. It is called on the I/O thread, and answers there.
+ * that none waits for a slower kind. It is called on the I/O thread, and answers there. A worker that keeps up mostly
+ * fetches too little to be worth the crossing.
  */
 final class Unpackers implements AutoCloseable {
     /** The kinds of read, each with how many fetched bytes may wait for its thread before no more are fetched. */
@@ -79,11 +80,13 @@ final class Unpackers implements AutoCloseable {
             unpackPatiently(wanted, share, then);
             return;
         }
-        run(
-                kind,
-                share,
-                () -> FetchedRecords.decodeQuickly(wanted, share),
-                decoded -> decoded.ifPresentOrElse(then, () -> unpackPatiently(wanted, share, then)));
+        Consumer<Optional<Decoded>> onDecoded =
+                decoded -> decoded.ifPresentOrElse(then, () -> unpackPatiently(wanted, share, then));
+        if (kind == Kind.FRESH && FetchedRecords.isSmallAndUncompressed(share)) {
+            onDecoded.accept(FetchedRecords.decodeQuickly(wanted, share));
+        } else {
+            run(kind, share, () -> FetchedRecords.decodeQuickly(wanted, share), onDecoded);
+        }
     }
 
     /** The I/O thread must have ended. */

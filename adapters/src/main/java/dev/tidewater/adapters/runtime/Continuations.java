@@ -1,5 +1,8 @@
 package dev.tidewater.adapters.runtime;
 
+import java.util.function.Function;
+import java.lang.invoke.LambdaMetafactory;
+import java.lang.invoke.CallSite;
 import dev.tidewater.engine.port.Coroutine;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -17,7 +20,7 @@ public final class Continuations {
             "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--add-opens=java.base/java.lang=ALL-UNNAMED");
 
     /** A record's fields are constants to the compiler, so the handles are inlined. */
-    private record Handles(MethodHandle create, MethodHandle run, MethodHandle suspend, HeldMonitors monitors) {}
+    private record Handles(Function<Runnable, Object> create, MethodHandle run, MethodHandle suspend, HeldMonitors monitors) {}
 
     private static final @Nullable Handles HANDLES = findHandles();
 
@@ -42,11 +45,7 @@ public final class Continuations {
         if (HANDLES == null) {
             return Coroutine.plain(code, () -> thread.equals(Thread.currentThread()));
         }
-        try {
-            return new Suspendable((Object) HANDLES.create().invokeExact(code), thread, isTrusted);
-        } catch (Throwable e) {
-            throw unchecked(e);
-        }
+        return new Suspendable(HANDLES.create().apply(code), thread, isTrusted);
     }
 
     @SuppressWarnings("NullAway") // One is made only if there are handles.
@@ -88,15 +87,30 @@ public final class Continuations {
             return monitors == null
                     ? null
                     : new Handles(
-                            lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class))
-                                    .bindTo(scope)
-                                    .asType(MethodType.methodType(Object.class, Runnable.class)),
+                            factoryOf(lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class)), scope),
                             lookup.unreflect(type.getMethod("run"))
                                     .asType(MethodType.methodType(void.class, Object.class)),
                             lookup.unreflect(type.getMethod("yield", scopeType)).bindTo(scope),
                             monitors);
         } catch (ReflectiveOperationException e) {
             return null;
+        }
+    }
+
+    /** With a worker's JVM options a constructor's handle allocates through a native call, which a lambda's class does not. */
+    @SuppressWarnings("unchecked") // It is made for these types.
+    private static Function<Runnable, Object> factoryOf(MethodHandle constructor, Object scope) {
+        try {
+            CallSite site = LambdaMetafactory.metafactory(
+                    MethodHandles.lookup(),
+                    "apply",
+                    MethodType.methodType(Function.class, scope.getClass()),
+                    MethodType.genericMethodType(1),
+                    constructor,
+                    MethodType.methodType(Object.class, Runnable.class));
+            return (Function<Runnable, Object>) site.getTarget().invoke(scope);
+        } catch (Throwable e) {
+            throw unchecked(e);
         }
     }
 

@@ -194,6 +194,16 @@ public final class CellReader {
         return same;
     }
 
+    /** Whether the cells that follow begin with all the names that follow in another reader. It moves both. */
+    public boolean beginsWithNamesOf(CellReader other) {
+        while (other.next()) {
+            if (!next() || compareTo(other) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Where the cells that the last {@link #seek} passed over end in {@link #array}. */
     public int passedUntil() {
         return passedUntil;

@@ -75,14 +75,25 @@ final class SstFlush {
     }
 
     void writeTo(SstWriter out) throws IOException {
+        OfKey write = (key, groups) -> out.write(key, withoutOverwritten(groups));
         int next = 0;
         while (next < count) {
             int first = next;
             while (next < count && high(order[next]) == high(order[first])) {
                 next++;
             }
-            forEachKey(next - first <= MOST_OPEN_GROUPS ? open(first, next) : condense(first, next), out::write);
+            forEachKey(next - first <= MOST_OPEN_GROUPS ? open(first, next) : condense(first, next), write);
         }
+    }
+
+    /** A key mostly writes the same cells again and again, and then its last group needs no merge with the others. */
+    private static List<OneGroup> withoutOverwritten(List<OneGroup> oldestFirst) {
+        OneGroup last = oldestFirst.getLast();
+        int first = 0;
+        while (first < oldestFirst.size() - 1 && last.overwrites(oldestFirst.get(first))) {
+            first++;
+        }
+        return first == 0 ? oldestFirst : oldestFirst.subList(first, oldestFirst.size());
     }
 
     /** Merges each stretch of one hash's groups into one group for each key, which has the stretch's age. */
@@ -180,6 +191,10 @@ final class SstFlush {
     }
 
     private static final class OneGroup extends CellSource {
+        boolean overwrites(OneGroup older) {
+            return cell.reset(group).beginsWithNamesOf(older.cell.reset(older.group));
+        }
+
         @Override
         boolean nextGroup() {
             return false;

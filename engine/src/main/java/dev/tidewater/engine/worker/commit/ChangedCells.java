@@ -95,15 +95,7 @@ public final class ChangedCells {
     /** Whether the group at a position is as long as {@link #cells}, and those begin with all its names. */
     private boolean isSuperseded(int position) {
         oldGroup.reset(groups.array(), position, groups.size() - position).next();
-        if (oldGroup.cellsLength() != cells.size()) {
-            return false;
-        }
-        newCell.reset(cells.array(), 0, cells.size());
-        for (oldCell.reset(oldGroup); oldCell.next(); ) {
-            if (!newCell.next() || oldCell.compareTo(newCell) != 0) {
-                return false;
-            }
-        }
-        return true;
+        return oldGroup.cellsLength() == cells.size()
+                && newCell.reset(cells.array(), 0, cells.size()).beginsWithNamesOf(oldCell.reset(oldGroup));
     }
 }
