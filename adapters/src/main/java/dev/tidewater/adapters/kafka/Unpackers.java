@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import java.util.Optional;
 import dev.tidewater.adapters.kafka.FetchedRecords.Decoded;
 import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
 import dev.tidewater.engine.port.Result;

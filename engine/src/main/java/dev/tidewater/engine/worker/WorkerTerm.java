@@ -148,6 +148,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 committer::roundNanos,
                 () -> committer.earliestMillis(clock.lowestMillis()),
                 this::wake);
+        inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         Stages stages = new Stages(

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.verify.sim.world.Timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -111,6 +112,29 @@ class BetweenStagesTest extends StagedCounts {
 
         assertRight(3);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aRecordDoesNotWaitAnIntervalBetweenTheStages() {
+        startAndCountTwo();
+        LongSummaryStatistics sentMillis = new LongSummaryStatistics();
+        LongSummaryStatistics countedMillis = new LongSummaryStatistics();
+        cluster.kafka().observe((partition, _, record) -> {
+            if (partition.topic().equals(between()) && record.key() != null && record.key().length > 0) {
+                sentMillis.accept(world.timeline().wallMillis());
+            } else if (partition.topic().equals(COUNTS.topic())) {
+                countedMillis.accept(world.timeline().wallMillis());
+            }
+        });
+
+        for (int i = 0; i < 2000; i++) {
+            send("key", "count");
+            world.timeline().runFor(Timeline.SECONDS / 1000);
+        }
+        pass(1);
+
+        assertRight(2002);
+        assertThat(countedMillis.getAverage() - sentMillis.getAverage()).isLessThan(10);
     }
 
     @Test

@@ -102,6 +102,10 @@ public final class CommitDraft {
         return topicOfOutput.get(output).known().maxRecordBytes();
     }
 
+    boolean feedsAStage() {
+        return outputs.stream().anyMatch(Output::isInternal);
+    }
+
     /** The layout may also have topics that only older code wrote. */
     List<OutputTopic> writtenTopics() {
         return written;

@@ -9,7 +9,9 @@ import java.time.Duration;
  * <ul>
  *   <li>At the end of the log, input is read once an interval and committed as soon as it has been processed. An event
  *       then waits for one interval at most, and not for one to be read and another to be committed.
- *   <li>Behind it, a commit may go on growing while it is small beside the backlog. That adds little to what its events
+ *   <li>What an earlier stage has sent does not wait for the next interval. It is read and committed after a short pause, which grows
+ *       with the batches that a commit publishes, since those are what brokers pay for. A wide job so keeps to the interval.
+ *   <li>Behind the end, a commit may go on growing while it is small beside the backlog. That adds little to what its events
  *       have already waited, and lets a key's later results replace its earlier ones.
  * </ul>
  */
@@ -21,14 +23,23 @@ public final class CommitScheduler {
     private static final int MOST_INTERVALS_PER_COMMIT = 4;
     private static final long LONGEST_SLOW_ROUND_NANOS = Duration.ofMillis(25).toNanos();
 
+    /** So the commits that come early publish at most about 5,000 batches a second. */
+    private static final long HOP_NANOS_PER_BATCH = 200_000;
+
+    private static final long SHORTEST_HOP_NANOS = Duration.ofMillis(2).toNanos();
+
     private final long intervalNanos;
+    private final boolean hasHops;
+    private long usualHopNanos;
     private long usualLatencyNanos;
     private long sealedNanos;
     private long eventsAtSeal;
     private boolean advanced;
     private long advancedNanos;
 
-    CommitScheduler(Duration interval, long nowNanos) {
+    /** @param hasHops whether a stage of the job reads what another sends */
+    CommitScheduler(Duration interval, boolean hasHops, long nowNanos) {
+        this.hasHops = hasHops;
         this.intervalNanos = interval.toNanos();
         this.sealedNanos = nowNanos;
     }
@@ -36,6 +47,12 @@ public final class CommitScheduler {
     /** The time between rounds of reading. When Kafka is slow commits get fewer by themselves, and so should reads. */
     long roundNanos() {
         return Math.max(intervalNanos, Math.min(usualLatencyNanos / 2, LONGEST_SLOW_ROUND_NANOS));
+    }
+
+    /** The same for the topics between stages. */
+    long hopNanos() {
+        long pauseNanos = Math.max(SHORTEST_HOP_NANOS, Math.max(usualHopNanos, usualLatencyNanos / 2));
+        return hasHops && pauseNanos < intervalNanos / 2 ? pauseNanos : roundNanos();
     }
 
     void onAdvanced(long nowNanos) {
@@ -55,10 +72,15 @@ public final class CommitScheduler {
         }
         // A straggler, such as a miss or a slow broker, is waited for a little, and otherwise gets a commit of its own.
         return Math.max(
-                sealedNanos + intervalNanos / 2, advancedNanos + (intake.roundUnfinished() ? intervalNanos / 4 : 0));
+                sealedNanos + Math.min(intervalNanos / 2, hopNanos()), advancedNanos + (intake.roundUnfinished() ? intervalNanos / 4 : 0));
     }
 
-    void onSealed(long nowNanos, long events) {
+    void onSealed(long nowNanos, long events, int batches) {
+        if (batches > 0) {
+            // It rises at once and falls slowly, so that the small commits between wide ones do not hide those.
+            long pauseNanos = batches * HOP_NANOS_PER_BATCH;
+            usualHopNanos = Math.max(pauseNanos, usualHopNanos + (pauseNanos - usualHopNanos) / 16);
+        }
         sealedNanos = nowNanos;
         eventsAtSeal = events;
         advanced = false;

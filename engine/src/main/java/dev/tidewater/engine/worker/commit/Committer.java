@@ -96,7 +96,7 @@ public final class Committer {
                         && commit.number() == counted);
         this.restatements = new Restatements(context, ranges.values());
         this.recoveryPoints = new RecoveryPoints(loop, settings, new RecoveryPoint(1, admission.startOffset()));
-        this.scheduler = new CommitScheduler(settings.commitInterval(), loop.nanos());
+        this.scheduler = new CommitScheduler(settings.commitInterval(), draft.feedsAStage(), loop.nanos());
         this.room = new CommitSizeLimit(settings.commitBytes());
         this.progress = new PublishProgress(
                 loop,
@@ -262,6 +262,10 @@ public final class Committer {
         return scheduler.roundNanos();
     }
 
+    public long hopNanos() {
+        return scheduler.hopNanos();
+    }
+
     /**
      * A time of day that has surely passed. An idle watermark can never be taken back, so it goes by the lower of this
      * machine's clock and the brokers', which only a commit can tell, and allows for how roughly they are known.
@@ -367,7 +371,7 @@ public final class Committer {
         wanted = false;
         urgent = false;
         timerNanos = Long.MAX_VALUE;
-        scheduler.onSealed(now, context.tally().events);
+        scheduler.onSealed(now, context.tally().events, commit.outputs().size());
 
         Optional<Commit> carrying = carryIfDue(commit);
         Commit written = carrying.orElse(commit);

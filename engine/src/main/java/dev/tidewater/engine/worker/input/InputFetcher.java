@@ -68,7 +68,7 @@ public final class InputFetcher {
     private final IntPredicate acceptsCompaction;
     private final Runnable onInput;
     private final int queueBytes;
-    private final LongSupplier roundNanos;
+    private final ReadRounds rounds;
     private final LongSupplier earliestMillis;
     private final long retryNanos;
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
@@ -82,14 +82,12 @@ public final class InputFetcher {
     private final PlacementWatches placements;
     private IntPredicate takesTombstones = _ -> false;
     private IntPredicate needsWholeBacklog = _ -> false;
+    private ReadRounds hops;
     private JobTopology layout;
     private long loanTickets;
     private long serial;
-    private long lastRoundNanos;
     private long lastWatchNanos;
     private int watchesInFlight;
-    private int roundReadsLeft;
-    private boolean roundScheduled;
     private boolean sampling;
     private int sampled = -1;
 
@@ -115,7 +113,8 @@ public final class InputFetcher {
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
         this.budget = new InputBudget(settings);
-        this.roundNanos = roundNanos;
+        this.rounds = new ReadRounds(ports.loop(), roundNanos, this::refill);
+        this.hops = rounds;
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
         this.stakes = stakes;
@@ -131,8 +130,12 @@ public final class InputFetcher {
         this.preloads = new PreloadReader(ports, settings.blockBytes());
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
-        this.lastRoundNanos = ports.loop().nanos();
-        this.lastWatchNanos = lastRoundNanos;
+        this.lastWatchNanos = ports.loop().nanos();
+    }
+
+    /** Gives the topics between stages rounds of their own, whenever this is less than the time between the others. */
+    public void readHopsEvery(LongSupplier hopNanos) {
+        hops = new ReadRounds(ports.loop(), hopNanos, this::refill);
     }
 
     /** Says which stages take tombstones. Even if they accept compaction, they do not accept the loss of one. */
@@ -206,7 +209,16 @@ public final class InputFetcher {
 
     /** Whether records of the latest round are still to come, or to be processed. */
     public boolean isRoundUnfinished() {
-        return roundReadsLeft > 0 || lag() > 0;
+        // Otherwise one quiet input would hold up each hop's commit in turn.
+        return (rounds.isUnfinished() && (!areHopsQuick() || rounds.isInFirstQuarter())) || lag() > 0;
+    }
+
+    private boolean areHopsQuick() {
+        return hops.intervalNanos() < rounds.intervalNanos();
+    }
+
+    private ReadRounds roundsOf(int partition) {
+        return areHopsQuick() && topics.useOf(layout.source(partition).topic()) != TopicUse.EXTERNAL ? hops : rounds;
     }
 
     /** How many offsets the ranges are behind, all together. */
@@ -220,11 +232,11 @@ public final class InputFetcher {
         return lag;
     }
 
-    /** Reads for the queues that have room. Those at the end of the log read in rounds, which makes for fewer, fuller reads. */
+    /** Reads for the queues that have room. Those at the end of the log read in {@link ReadRounds}. */
     public void refill() {
         long now = ports.loop().nanos();
-        long intervalNanos = roundNanos.getAsLong();
-        boolean roundIsDue = now - lastRoundNanos >= intervalNanos;
+        rounds.checkTime(now);
+        hops.checkTime(now);
         budget.collectLoans();
         budget.divide(queues.values());
         int readBytes = Math.clamp(budget.readBytes(), 1, Math.max(1, queueBytes / 2));
@@ -241,18 +253,10 @@ public final class InputFetcher {
                         queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;
                         borrowers.add(queue);
                     }
-                } else if (roundIsDue || queue.isBehind()) {
-                    if (roundIsDue && lastRoundNanos != now) {
-                        lastRoundNanos = now;
-                        roundReadsLeft = 0;
-                    }
+                } else if (roundsOf(queue.partition()).joinIfDue(now) || queue.isBehind()) {
                     read(queue.partition(), From.nextOf(queue), readBytes, null);
-                } else if (!roundScheduled) {
-                    roundScheduled = true;
-                    ports.loop().schedule(lastRoundNanos + intervalNanos - now, () -> {
-                        roundScheduled = false;
-                        refill();
-                    });
+                } else {
+                    roundsOf(queue.partition()).awaitNext(now);
                 }
             }
         }
@@ -385,15 +389,15 @@ public final class InputFetcher {
             ports.witness().saw(CoverageMark.INPUT_READ_AT_TWO_OFFSETS);
         }
         inFlight.add(from);
-        long round = lastRoundNanos;
-        roundReadsLeft++;
+        ReadRounds own = roundsOf(partition);
+        long round = own.onRead();
         long askedMillis = earliestMillis.getAsLong();
         Partition source = layout.source(partition);
         PartitionCheck check = partitionCheck(partition);
         readOn(partition, source, from, maxBytes, result -> {
             Runnable use = () -> {
                 inFlight.remove(from);
-                roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
+                own.onAnswered(round);
                 if (source.equals(layout.source(partition))) {
                     withoutDeletedRows(partition, from.offset(), withoutLosses(partition, from.offset(), result))
                             .ifPresent(usable -> onRead(partition, from, askedMillis, usable, loan));
@@ -479,7 +483,7 @@ public final class InputFetcher {
     private void onRead(
             int partition, From from, long askedMillis, Result<Records> result, InputBudget.@Nullable Loan loan) {
         List<InputQueue> open = queues.getOrDefault(partition, List.of());
-        idlePartitions.onAnswer(result, open, roundNanos.getAsLong());
+        idlePartitions.onAnswer(result, open, rounds.intervalNanos());
         switch (result) {
             case Result.Ok<Records>(Records records) -> {
                 InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
@@ -505,7 +509,7 @@ public final class InputFetcher {
                         checkEnd(queue);
                     }
                 }
-                idlePartitions.confirm(layout, partition, open, roundNanos.getAsLong());
+                idlePartitions.confirm(layout, partition, open, rounds.intervalNanos());
             }
             case Result.Failed<Records> failed ->
                 open.stream()

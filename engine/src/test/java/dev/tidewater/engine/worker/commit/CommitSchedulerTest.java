@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.commit;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.worker.commit.CommitScheduler.Intake;
@@ -9,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class CommitSchedulerTest {
     private static final Intake FINISHED = new Intake(false, 0);
 
-    private final CommitScheduler cadence = new CommitScheduler(Duration.ofNanos(100), 0);
+    private final CommitScheduler cadence = new CommitScheduler(Duration.ofNanos(100), false, 0);
 
     @Test
     void aFinishedRoundIsCommittedAtOnce() {
@@ -24,18 +25,31 @@ class CommitSchedulerTest {
         cadence.onAdvanced(120);
         assertThat(cadence.dueNanos(new Intake(true, 0), 10)).isEqualTo(125);
 
-        cadence.onSealed(125, 10);
+        cadence.onSealed(125, 10, 1);
         cadence.onAdvanced(130);
         assertThat(cadence.dueNanos(FINISHED, 11)).isEqualTo(175);
     }
 
     @Test
     void aCommitGrowsOnlyWhileItIsSmallBesideTheBacklog() {
-        cadence.onSealed(0, 1000);
+        cadence.onSealed(0, 1000, 1);
         cadence.onAdvanced(1);
 
         assertThat(cadence.dueNanos(new Intake(true, 8000), 1999)).isEqualTo(400);
         assertThat(cadence.dueNanos(new Intake(true, 8000), 2000)).isEqualTo(50);
+    }
+
+    @Test
+    void hopsAreQuickOnlyWhileCommitsPublishFewBatches() {
+        CommitScheduler hopping = new CommitScheduler(Duration.ofMillis(25), true, 0);
+        IntStream.range(0, 100).forEach(_ -> hopping.onSealed(0, 0, 4));
+        hopping.onAdvanced(1);
+        assertThat(hopping.dueNanos(FINISHED, 1)).isEqualTo(2_000_000);
+
+        hopping.onSealed(0, 0, 960);
+        hopping.onAdvanced(1);
+        assertThat(hopping.dueNanos(FINISHED, 1)).isEqualTo(12_500_000);
+        assertThat(hopping.hopNanos()).isEqualTo(hopping.roundNanos());
     }
 
     @Test
