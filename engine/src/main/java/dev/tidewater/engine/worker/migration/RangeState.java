@@ -1,9 +1,11 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.storage.cell.Page;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's state from the moment that it begins, before any of it has arrived. */
@@ -28,6 +31,8 @@ public final class RangeState {
     private final RangeManifest lineage;
     private final RangeCache cache;
     private final LsmMaintenance upkeep;
+    private final Ancestry ancestry;
+    private final Homecoming homecoming;
     private final PreviousOwners sources;
     private final OnDemandFetcher firstTouch;
     private final WorkingSetCopy workingSet;
@@ -45,7 +50,16 @@ public final class RangeState {
     private boolean frozen;
     private boolean closed;
 
-    public RangeState(TermContext facilities, Checkpoint start, Grant grant, Runnable onLineageChanged) {
+    /** @param frozenCopies finds this term's closed epochs */
+    public RangeState(
+            TermContext facilities,
+            Checkpoint start,
+            Grant grant,
+            List<Checkpoint> closings,
+            Function<Epoch, List<Ancestor>> handed,
+            Function<Epoch, Optional<RangeState>> frozenCopies,
+            Runnable onLineageChanged) {
+        this.ancestry = new Ancestry(grant, closings);
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), this::load);
@@ -67,6 +81,7 @@ public final class RangeState {
                         onLineageChanged.run();
                     }
                 });
+        this.homecoming = new Homecoming(facilities.ports(), ancestry, cache, frozenCopies);
         this.sources = new PreviousOwners(facilities, grant);
         this.firstTouch = new OnDemandFetcher(facilities, sources);
         this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
@@ -85,7 +100,8 @@ public final class RangeState {
                     (spans, then) -> upkeep.foldOldestSpans(spans, kindOfFold(), then),
                     spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
         }
-        workingSet.start();
+        homecoming.onHandovers(handed);
+        workingSet.start(homecoming::takesUp);
     }
 
     private Tasks.Kind kindOfFold() {
@@ -102,6 +118,10 @@ public final class RangeState {
 
     public LsmMaintenance upkeep() {
         return upkeep;
+    }
+
+    public Ancestry ancestry() {
+        return ancestry;
     }
 
     OpenFetches openFetches() {
@@ -142,6 +162,12 @@ public final class RangeState {
 
     public void update(Grant grant) {
         sources.update(grant);
+        ancestry.update(grant);
+    }
+
+    /** @param handed gives the ancestors that an epoch's handover listed, or none */
+    public void onHandovers(Function<Epoch, List<Ancestor>> handed) {
+        homecoming.onHandovers(handed);
     }
 
     /** Starts whatever background work is due. */
@@ -152,6 +178,10 @@ public final class RangeState {
         }
         local = lineage.isLocal();
         landed |= local && workingSet.isDone();
+        homecoming.tick();
+        if (!cache.isTakingUp()) {
+            ancestry.forgetIfNeedless();
+        }
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
             facilities.pacer().hurry();
         }
