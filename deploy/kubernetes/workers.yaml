@@ -47,7 +47,7 @@ spec:
             - name: TIDEWATER_MACHINE
               valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
             # With no CPU limit, the JVM would size its pools for the whole machine.
-            - { name: TIDEWATER_WORKER_OPTS, value: -Xmx3g -XX:ActiveProcessorCount=2 }
+            - { name: TIDEWATER_WORKER_OPTS, value: -XX:ErgoHeapSizeLimit=31g -XX:ActiveProcessorCount=2 }
           # No CPU limit, since throttling is latency. What memory the JVM leaves caches its runs.
           resources:
             requests: { cpu: "1", memory: 5Gi, ephemeral-storage: 40Gi }

@@ -60,7 +60,8 @@ public final class JsonCodec<T> implements Codec<T> {
         ObjectMapper storing = isForKeys || !JsonTimes.HAS_JAR ? publishing : JsonZones.keptIn(publishing);
         this.outputWriter = (sortsSets ? JsonSets.sortedIn(publishing) : publishing).writerFor(type);
         this.writer = (sortsSets ? JsonSets.sortedIn(storing) : storing).writerFor(type);
-        this.shortCut = mapper.equals(STRICT) ? PlainJsonTypes.find(type, mapper).orElse(null) : null;
+        this.shortCut =
+                mapper.equals(STRICT) ? PlainJsonTypes.find(type, mapper).orElse(null) : null;
         this.losses = new JsonLosses(mapper, isForKeys);
     }
 

@@ -1,12 +1,12 @@
 package dev.tidewater.codecs;
 
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -106,15 +106,14 @@ sealed interface PlainJson {
 
         private static @Nullable Boolean readBoolean(PlainJsonReader in) {
             boolean truth = in.take(TRUE);
-            return truth || in.take(FALSE) ? truth : null;
+            return (truth || in.take(FALSE)) ? truth : null;
         }
     }
 
     /** A {@code List}. */
     record ListOf(PlainJson element) implements PlainJson {
         @Override
-        public boolean write(@Nullable Object value, PlainJsonWriter out)
-                throws ReflectiveOperationException {
+        public boolean write(@Nullable Object value, PlainJsonWriter out) throws ReflectiveOperationException {
             // A class of the author's may tell Jackson how to write it.
             if (!(value instanceof List<?> list) || value.getClass().getClassLoader() != null) {
                 return false;
@@ -177,8 +176,7 @@ sealed interface PlainJson {
     /** A record, with its properties in the order in which they are written. */
     record RecordOf(Constructor<?> constructor, List<Property> properties) implements PlainJson {
         @Override
-        public boolean write(@Nullable Object value, PlainJsonWriter out)
-                throws ReflectiveOperationException {
+        public boolean write(@Nullable Object value, PlainJsonWriter out) throws ReflectiveOperationException {
             if (value == null || value.getClass() != constructor.getDeclaringClass()) {
                 return false;
             }
@@ -215,7 +213,8 @@ sealed interface PlainJson {
                 return false;
             }
             for (Property property : properties) {
-                if (!property.json().areSame(property.field().get(written), property.field().get(read))) {
+                if (!property.json()
+                        .areSame(property.field().get(written), property.field().get(read))) {
                     return false;
                 }
             }

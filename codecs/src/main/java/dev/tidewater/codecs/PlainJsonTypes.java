@@ -66,7 +66,8 @@ final class PlainJsonTypes {
             return of(list.getActualTypeArguments()[0]).map(PlainJson.ListOf::new);
         }
         if (type instanceof Class<?> record && record.isRecord() && !enclosing.contains(record)) {
-            List<Class<?>> path = Stream.concat(enclosing.stream(), Stream.of(record)).toList();
+            List<Class<?>> path =
+                    Stream.concat(enclosing.stream(), Stream.of(record)).toList();
             return new PlainJsonTypes(mapper, path).ofRecord(record);
         }
         return Optional.ofNullable(SCALARS.get(type));
@@ -74,7 +75,8 @@ final class PlainJsonTypes {
 
     private Optional<PlainJson> ofRecord(Class<?> type) throws JsonMappingException, ReflectiveOperationException {
         BeanDescription read = mapper.getDeserializationConfig().introspect(mapper.constructType(type));
-        JsonSerializer<Object> serializer = mapper.getSerializerProviderInstance().findValueSerializer(type);
+        JsonSerializer<Object> serializer =
+                mapper.getSerializerProviderInstance().findValueSerializer(type);
         if (!(serializer instanceof BeanSerializer) || !isOnlyRenamed(read.getClassInfo())) {
             return Optional.empty();
         }

@@ -52,7 +52,8 @@ class PlainJsonTest {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     record Sparse(long count) {}
 
-    record Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) long count) {}
+    record Quoted(
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long count) {}
 
     record Derived(long count) {
         public long getTwice() {
@@ -125,10 +126,13 @@ class PlainJsonTest {
     }
 
     private static Whole draw(Random random) {
-        List<Part> parts = Stream.generate(() -> new Part((random.nextInt() >> (8 * random.nextInt(4))) | 1, random.nextBoolean()))
+        List<Part> parts = Stream.generate(
+                        () -> new Part((random.nextInt() >> (8 * random.nextInt(4))) | 1, random.nextBoolean()))
                 .limit(random.nextInt(3))
                 .toList();
-        List<Long> numbers = Stream.generate(() -> oneOf(NUMBERS, random)).limit(random.nextInt(3)).toList();
+        List<Long> numbers = Stream.generate(() -> oneOf(NUMBERS, random))
+                .limit(random.nextInt(3))
+                .toList();
         return new Whole(oneOf(NUMBERS, random), oneOf(TEXTS, random), parts, numbers);
     }
 

@@ -40,7 +40,11 @@ final class Answers {
 
     /** A broker's error as a failure. {@code action} completes "Kafka could not". */
     static <T> Result<T> failure(String action, Errors error) {
-        return Result.failed(fault(error), "Kafka could not " + action + ": " + error.message() + " (" + error + ")");
+        String advice = error == Errors.UNSUPPORTED_COMPRESSION_TYPE
+                ? ". Put compression.type=lz4 in the workers' --kafka-config"
+                : "";
+        return Result.failed(
+                fault(error), "Kafka could not " + action + ": " + error.message() + " (" + error + ")" + advice);
     }
 
     private static Result.Fault fault(Errors error) {

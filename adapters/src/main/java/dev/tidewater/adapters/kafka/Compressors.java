@@ -6,25 +6,21 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 /** Chooses how one node compresses what it writes. Only the I/O thread may use it. */
 final class Compressors implements AutoCloseable {
     private final ZstdFrames zstd = new ZstdFrames();
-    private final boolean readersKnowZstd;
+    private final boolean wantsZstd;
     private boolean usesZstd;
 
-    /** @param clientConfig keeps the outputs in LZ4 if its {@code compression.type} is not zstd */
+    /** @param clientConfig keeps it to LZ4 if its {@code compression.type} is not zstd */
     Compressors(Map<String, ?> clientConfig) {
         Object wanted = clientConfig.get(ProducerConfig.COMPRESSION_TYPE_CONFIG);
-        readersKnowZstd = wanted == null || wanted.toString().strip().equals("zstd");
+        wantsZstd = wanted == null || wanted.toString().strip().equals("zstd");
     }
 
     void allowZstd() {
-        usesZstd = ZstdFrames.IS_LOADED;
+        usesZstd = wantsZstd && ZstdFrames.IS_LOADED;
     }
 
-    BatchCompressor ofJournal() {
+    BatchCompressor current() {
         return usesZstd ? zstd : Lz4Frames.INSTANCE;
-    }
-
-    BatchCompressor ofOutputs() {
-        return readersKnowZstd ? ofJournal() : Lz4Frames.INSTANCE;
     }
 
     @Override

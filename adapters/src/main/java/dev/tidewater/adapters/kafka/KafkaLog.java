@@ -144,7 +144,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submit(() -> writes.add(
                 partition,
                 record.length,
-                () -> Batches.ofOne(record, compressors.ofJournal(), clock.earliestMillis()),
+                () -> Batches.ofOne(record, compressors.current(), clock.earliestMillis()),
                 () -> false,
                 io.onLoop(result -> then.accept(result.map(Position::offset)))));
     }
@@ -281,7 +281,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                 partition,
                 records.length,
                 () -> Batches.ofOutputs(
-                        producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stampMillis),
+                        producerId, firstSequence, count, records, compression, compressors.current(), stampMillis),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }
@@ -302,7 +302,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                 partition,
                 records.length,
                 stamp -> Batches.ofOutputs(
-                        producerId, firstSequence, count, records, compression, compressors.ofOutputs(), stamp),
+                        producerId, firstSequence, count, records, compression, compressors.current(), stamp),
                 stampMillis,
                 made,
                 made.nanos() - binding.evidenceAgeNanos().getAsLong(),

@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import java.util.Optional;
 import dev.tidewater.adapters.kafka.FetchedRecords.Decoded;
 import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
 import dev.tidewater.engine.port.Result;
@@ -8,6 +7,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;

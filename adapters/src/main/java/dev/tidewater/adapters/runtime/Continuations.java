@@ -1,13 +1,13 @@
 package dev.tidewater.adapters.runtime;
 
-import java.util.function.Function;
-import java.lang.invoke.LambdaMetafactory;
-import java.lang.invoke.CallSite;
 import dev.tidewater.engine.port.Coroutine;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.LambdaMetafactory;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,8 @@ public final class Continuations {
             "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--add-opens=java.base/java.lang=ALL-UNNAMED");
 
     /** A record's fields are constants to the compiler, so the handles are inlined. */
-    private record Handles(Function<Runnable, Object> create, MethodHandle run, MethodHandle suspend, HeldMonitors monitors) {}
+    private record Handles(
+            Function<Runnable, Object> create, MethodHandle run, MethodHandle suspend, HeldMonitors monitors) {}
 
     private static final @Nullable Handles HANDLES = findHandles();
 
@@ -87,7 +88,8 @@ public final class Continuations {
             return monitors == null
                     ? null
                     : new Handles(
-                            factoryOf(lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class)), scope),
+                            factoryOf(
+                                    lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class)), scope),
                             lookup.unreflect(type.getMethod("run"))
                                     .asType(MethodType.methodType(void.class, Object.class)),
                             lookup.unreflect(type.getMethod("yield", scopeType)).bindTo(scope),

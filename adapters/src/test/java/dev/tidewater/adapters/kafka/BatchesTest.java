@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -78,16 +79,20 @@ class BatchesTest {
 
     @ParameterizedTest
     @CsvSource({"client.id, any, ZSTD", "compression.type, zstd, ZSTD", "compression.type, lz4, LZ4"})
-    void zstdIsUsedOnceAllowedUnlessTheOutputsAreToStayInLz4(String name, String value, CompressionType ofOutputs) {
+    void zstdIsUsedOnceAllowedUnlessTheConfigAsksForLz4(String name, String value, CompressionType expected) {
         try (Compressors compressors = new Compressors(Map.of(name, value))) {
-            assertThat(compressors.ofJournal().type()).isEqualTo(CompressionType.LZ4);
-            assertThat(compressors.ofOutputs().type()).isEqualTo(CompressionType.LZ4);
+            assertThat(compressors.current().type()).isEqualTo(CompressionType.LZ4);
 
             compressors.allowZstd();
 
-            assertThat(compressors.ofJournal().type()).isEqualTo(CompressionType.ZSTD);
-            assertThat(compressors.ofOutputs().type()).isEqualTo(ofOutputs);
+            assertThat(compressors.current().type()).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void aBrokerThatRefusesZstdIsReportedWithTheSetting() {
+        assertThat(Answers.failure("write", Errors.UNSUPPORTED_COMPRESSION_TYPE).toString())
+                .contains("compression.type=lz4");
     }
 
     private static BatchCompressor compressorFor(CompressionType type) {

@@ -87,7 +87,7 @@ class NativeCompressionTest {
                     .map(Records::count));
             try (Compressors compressors = new Compressors(Map.of())) {
                 compressors.allowZstd();
-                MemoryRecords written = Batches.ofOne(new byte[5000], compressors.ofJournal(), 1);
+                MemoryRecords written = Batches.ofOne(new byte[5000], compressors.current(), 1);
                 System.out.println(
                         "writes " + written.batches().iterator().next().compressionType());
             }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -23,6 +24,12 @@ public final class Overrides {
     private static final Set<String> MAY_BE_ZERO = Set.of("commit-interval", "transfer-bytes-per-second");
     private static final Set<String> PIECES = Set.of("transfer-chunk-bytes", "block-bytes");
     private static final int MOST_PIECE_BYTES = 4 << 20;
+
+    /** The objective is for the longest wait. At short intervals the p99 is about three of them, which this puts at half of it. */
+    private static final int INTERVALS_PER_OBJECTIVE = 6;
+
+    /** Shorter ones only cost more. */
+    private static final long SHORTEST_INTERVAL_NANOS = 2_000_000;
 
     private Overrides() {}
 
@@ -45,12 +52,21 @@ public final class Overrides {
                 }
                 values.put(sides[0], parse(sides[0], sides[1], type));
             }
+            if (assignments.stream().noneMatch(assignment -> assignment.startsWith("commit-interval="))) {
+                Duration objective = (Duration) Objects.requireNonNull(values.get("latency-objective"));
+                values.put("commit-interval", intervalFor(objective, base.commitInterval()));
+            }
             return Settings.class
                     .getConstructor(types.values().toArray(Class<?>[]::new))
                     .newInstance(values.values().toArray());
         } catch (ReflectiveOperationException e) {
             throw new ProblemException("the settings " + assignments + " do not work: " + e.getCause(), e);
         }
+    }
+
+    private static Duration intervalFor(Duration objective, Duration longest) {
+        long nanos = Math.max(objective.toNanos() / INTERVALS_PER_OBJECTIVE, SHORTEST_INTERVAL_NANOS);
+        return Duration.ofNanos(Math.min(nanos, longest.toNanos()));
     }
 
     /** Empty unless it is like {@code 20ms} or {@code 10m}, and under 292 years. */

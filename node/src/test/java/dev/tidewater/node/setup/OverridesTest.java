@@ -34,6 +34,19 @@ class OverridesTest {
                 .isEqualTo(Settings.DEFAULTS);
     }
 
+    @Test
+    void aTightLatencyObjectiveShortensTheCommitIntervalUnlessThatIsSet() {
+        assertThat(intervalWith("latency-objective=30ms")).hasMillis(5);
+        assertThat(intervalWith("latency-objective=1ms")).hasMillis(2);
+        assertThat(intervalWith("latency-objective=1s")).hasMillis(25);
+        assertThat(intervalWith("commit-interval=40ms", "latency-objective=30ms"))
+                .hasMillis(40);
+    }
+
+    private static Duration intervalWith(String... assignments) {
+        return Overrides.apply(Settings.DEFAULTS, List.of(assignments)).commitInterval();
+    }
+
     /** Four chunks are counted in an int, so this one is taken for none. */
     @Test
     void aChunkThatNoMoveCouldUseIsRefused() {

@@ -52,7 +52,8 @@ final class LayeredRead {
                 from = CellNames.later(from, startOfLastBlocks(layer, key, from, until, query.wantedBytes()));
             }
         }
-        // The page goes on to the next cell. Otherwise scans from a rising bound would each load a sliver, and walk all the others'.
+        // The page goes on to the next cell. Otherwise scans from a rising bound would each load a sliver, and walk all
+        // the others'.
         return Lookup.of(new PageQuery(query.key(), from, until, Integer.MAX_VALUE))
                 .notBeyond(last != null && isCovered ? last.until() : nextDeletionFrom(until, deletions))
                 .readFrom(layers);

@@ -72,7 +72,8 @@ public final class CommitScheduler {
         }
         // A straggler, such as a miss or a slow broker, is waited for a little, and otherwise gets a commit of its own.
         return Math.max(
-                sealedNanos + Math.min(intervalNanos / 2, hopNanos()), advancedNanos + (intake.roundUnfinished() ? intervalNanos / 4 : 0));
+                sealedNanos + Math.min(intervalNanos / 2, hopNanos()),
+                advancedNanos + (intake.roundUnfinished() ? intervalNanos / 4 : 0));
     }
 
     void onSealed(long nowNanos, long events, int batches) {

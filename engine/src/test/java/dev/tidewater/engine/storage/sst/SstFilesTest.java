@@ -45,7 +45,8 @@ class SstFilesTest {
         List<SstView> layers = List.of(foldAllKeys("history", "slots", 3));
         byte[] key = Cells.point("key-7", Cells.name("slots", 0)).key();
 
-        Page page = files.read(layers, new PageQuery(key, Cells.name("slots", 0), Cells.name("slots", 10), 2048, 0, true));
+        Page page =
+                files.read(layers, new PageQuery(key, Cells.name("slots", 0), Cells.name("slots", 10), 2048, 0, true));
 
         assertThat(Cells.describe(page)).hasSize(3);
         assertThat(CellNames.compare(page.until(), Cells.name("slots", 10_000))).isPositive();

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.commit;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.worker.commit.CommitScheduler.Intake;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CommitSchedulerTest {
