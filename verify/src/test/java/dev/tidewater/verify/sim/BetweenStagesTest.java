@@ -15,6 +15,7 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,6 +112,29 @@ class BetweenStagesTest extends StagedCounts {
 
         assertRight(3);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aRecordDoesNotWaitAnIntervalBetweenTheStages() {
+        startAndCountTwo();
+        LongSummaryStatistics sentMillis = new LongSummaryStatistics();
+        LongSummaryStatistics countedMillis = new LongSummaryStatistics();
+        cluster.kafka().observe((partition, _, record) -> {
+            if (partition.topic().equals(between()) && record.key() != null && record.key().length > 0) {
+                sentMillis.accept(world.timeline().wallMillis());
+            } else if (partition.topic().equals(COUNTS.topic())) {
+                countedMillis.accept(world.timeline().wallMillis());
+            }
+        });
+
+        for (int i = 0; i < 2000; i++) {
+            send("key", "count");
+            world.timeline().runFor(Timeline.SECONDS / 1000);
+        }
+        pass(1);
+
+        assertRight(2002);
+        assertThat(countedMillis.getAverage() - sentMillis.getAverage()).isLessThan(10);
     }
 
     @Test
