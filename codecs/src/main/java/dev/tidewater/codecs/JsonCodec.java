@@ -40,7 +40,6 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectWriter outputWriter;
     private final ObjectMapper mapper;
     private final JsonLosses losses;
-    private final @Nullable PlainJson shortCut;
     private final boolean sortsSets;
     private final boolean isForKeys;
 
@@ -60,8 +59,6 @@ public final class JsonCodec<T> implements Codec<T> {
         ObjectMapper storing = isForKeys || !JsonTimes.HAS_JAR ? publishing : JsonZones.keptIn(publishing);
         this.outputWriter = (sortsSets ? JsonSets.sortedIn(publishing) : publishing).writerFor(type);
         this.writer = (sortsSets ? JsonSets.sortedIn(storing) : storing).writerFor(type);
-        this.shortCut =
-                mapper.equals(STRICT) ? PlainJsonTypes.find(type, mapper).orElse(null) : null;
         this.losses = new JsonLosses(mapper, isForKeys);
     }
 
@@ -145,10 +142,6 @@ public final class JsonCodec<T> implements Codec<T> {
      */
     @Override
     public byte[] encode(T value) {
-        byte[] plain = shortCut == null ? null : shortCut.encodeIfItSurvives(value);
-        if (plain != null) {
-            return plain;
-        }
         byte[] bytes = write(writer, value);
         T read;
         try {
@@ -170,10 +163,6 @@ public final class JsonCodec<T> implements Codec<T> {
     /** The type need not be readable. If it has no properties itself, as a sealed interface of records, the value's own are written. */
     @Override
     public byte[] encodeOutput(T value) {
-        byte[] plain = shortCut == null ? null : shortCut.encode(value);
-        if (plain != null) {
-            return plain;
-        }
         byte[] bytes = write(outputWriter, value);
         if (value.getClass() != type && isWrittenAsDeclared()) {
             byte[] own = write(outputWriter.forType(value.getClass()), value);
@@ -249,10 +238,6 @@ public final class JsonCodec<T> implements Codec<T> {
     }
 
     private T decode(byte[] bytes, int offset, int length, boolean isInput) {
-        Object plain = shortCut == null ? null : shortCut.decode(bytes, offset, length);
-        if (plain != null && type.isInstance(plain)) {
-            return type.cast(plain);
-        }
         T value;
         try (FittingNumbers parser = isInput
                 ? new JsonNames(reader.createParser(bytes, offset, length))
