@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,6 +46,18 @@ class GuideTest {
 
         assertThat(snippets).isNotEmpty();
         assertThat(snippets).filteredOn(snippet -> sources.indexOf(snippet) < 0).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disruption.class)
+    void savesEachBalanceUnderAHigherToken(Disruption disruption) {
+        List<String> tokens = new CopyOnWriteArrayList<>();
+        Balances.Database database = (statement, parameters) -> tokens.add((String) parameters[1]) ? 1 : 0;
+        JobHarness job = JobHarness.start(() -> Balances.job(database), disruption);
+        job.input("balances", Codecs.STRING, Codecs.LONG).send("ann", 5L).send("ann", 7L);
+
+        assertThat(job.take(Balances.ROWS_CHANGED)).hasSize(2);
+        assertThat(tokens).hasSizeGreaterThanOrEqualTo(2).isSorted().doesNotHaveDuplicates();
     }
 
     @ParameterizedTest

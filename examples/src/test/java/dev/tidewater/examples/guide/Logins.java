@@ -14,6 +14,7 @@ final class Logins {
 
     static Job job(Service.Handler<String, String> lookUp) {
         Service<String, String> country = Service.<String, String>of("country", lookUp)
+                .readOnly()
                 .withTimeout(Duration.ofMillis(200))
                 .withMaxInFlight(500);
         return Job.reading("logins", Codecs.STRING, Codecs.STRING).writing(OUT).process((user, address, context) -> {
