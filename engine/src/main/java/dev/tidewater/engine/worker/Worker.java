@@ -181,6 +181,7 @@ public final class Worker {
             then.accept(GracefulShutdown.Outcome.DRAINED);
         } else {
             farewell = new GracefulShutdown(ports.loop(), settings, current, patience, then);
+            current.leaveWithin(patience);
             farewell.watch();
         }
     }
@@ -216,7 +217,7 @@ public final class Worker {
                 exchange,
                 controllers,
                 this::stance,
-                diskWatch::fault,
+                diskWatch,
                 unreachedInputs,
                 () -> onGranted.run());
     }

@@ -183,9 +183,11 @@ public final class RangeProcessor {
             workshop.stages().joins().wantProgress();
         }
         if (!input.isEmpty() && !blockage.isBlocked()) {
-            workshop.facilities()
-                    .pacer()
-                    .onQueueing(loop.nanos() - input.headBatch().readNanos(), state.isServed());
+            long ageNanos = loop.nanos() - input.headBatch().readNanos();
+            workshop.facilities().pacer().onEventWaiting(ageNanos);
+            if (waitsFor().equals(Optional.of(Wait.STATE))) {
+                state.onEventWaiting(ageNanos);
+            }
         }
     }
 
@@ -289,6 +291,11 @@ public final class RangeProcessor {
     /** The age of the oldest event that no commit has answered yet, or 0 if there is none. {@link #waitsFor} says why it waits. */
     public long oldestEventNanos(long nowNanos) {
         return input.ageNanos(counted.offset(), nowNanos);
+    }
+
+    /** See {@link InputQueue#unreadNanos}. */
+    public long unreadNanos(long nowNanos) {
+        return input.unreadNanos(nowNanos);
     }
 
     RangeStatus status() {

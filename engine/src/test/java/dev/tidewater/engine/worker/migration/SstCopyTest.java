@@ -200,7 +200,7 @@ class SstCopyTest implements Tasks, Network {
             predecessors.add(new Grant.Predecessor(epoch, Optional.empty()));
         }
         PreviousOwners sources = new PreviousOwners(
-                facilities, new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false));
+                facilities, new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false), () -> {});
         lineage = new RangeManifest(
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(List.of(layer), List.of()),
                 admission,
@@ -243,7 +243,7 @@ class SstCopyTest implements Tasks, Network {
         this.<Response>submit(
                 Kind.UPKEEP,
                 () -> held.get(peer).covers(read.layer().slice())
-                        ? new Response.Bytes(sourceDisk.read("run", read.position(), read.length()))
+                        ? new Response.Bytes(sourceDisk.read("run", read.position(), read.length()), Optional.empty())
                         : new Response.Declined("no copy"),
                 result -> listener.onMessage(
                         Message.FORMAT.encode(new Message.Reply(call.id(), ((Result.Ok<Response>) result).value()))));
