@@ -150,8 +150,11 @@ These runs shared a busy machine, and each used a fresh range of seeds. They do 
 
 None of the seven was a wrong answer.
 
-## Two faults of the simulator itself, at `b92fee4a`
+## Faults of the simulator itself
+Two showed at `b92fee4a`.
 - `STALLS` seed 24 retired the only controller. A trial had restarted it during its outage, and `Sabotage` then counted it as another controller that was alive.
 - `STOPPED_JOINS` seed 4 waited for bills from a job that its own operator had stopped during a table's load. The job that starts from the savepoint must now write those bills.
 
 With only those two mended, both seeds pass at that commit.
+
+`LEDGER` seed 149 at `64459942` was a third. Its rollout killed three workers in a run with no faults, and the checker objected to their fences. It now excuses just those processes, and only once they are dead.

@@ -117,6 +117,7 @@ final class LedgerSimulation extends Simulation {
         order = new OrderChecker(scenario.outputPartitions());
         resumptions = new ResumptionChecker(world.coverage(), cluster.kafka(), exactlyOnce);
         ownership = new OwnershipChecker(world.coverage(), this::onMove);
+        ownership.excuse(cluster::hasReplaced);
         fences = new FenceChecker(world.coverage(), ownership);
         reads = new ReadChecker(oracle, ownership::committedOffset);
         progress = new ProgressChecker(world, scenario, cluster, operator::status);

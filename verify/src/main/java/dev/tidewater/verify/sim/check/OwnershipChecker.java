@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class OwnershipChecker {
     private final List<Term> failedOver = new ArrayList<>();
     private int partitions;
     private boolean journalWaived;
+    private Predicate<WorkerInfo> isKilledOnPurpose = _ -> false;
     private boolean journalInUse;
     private int journalsChosen;
 
@@ -220,9 +222,16 @@ public final class OwnershipChecker {
 
     void onFence(Term term) {
         boolean holdsState = tenures.values().stream().anyMatch(tenure -> tenure.owner.equals(term) && !tenure.retired);
-        if (holdsState || !released.contains(term)) {
+        WorkerInfo process = workers.get(term);
+        boolean isExcused = process != null && isKilledOnPurpose.test(process);
+        if ((holdsState || !released.contains(term)) && !isExcused) {
             failedOver.add(term);
         }
+    }
+
+    /** The fence of a process that had been killed on purpose by then counts as no failover. */
+    public void excuse(Predicate<WorkerInfo> killedOnPurpose) {
+        isKilledOnPurpose = killedOnPurpose;
     }
 
     /** With no faults, only a worker that has been dismissed may be fenced. */

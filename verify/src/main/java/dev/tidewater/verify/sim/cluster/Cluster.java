@@ -66,6 +66,7 @@ public final class Cluster {
     private final FleetLevels levels;
     private final List<Machine> controllers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
+    private final Map<String, Integer> lifeEndedByRollout = new HashMap<>();
     private final Map<Long, String> buildsByNonce = new HashMap<>();
     private final List<BiConsumer<Machine, Message>> eavesdroppers = new ArrayList<>(List.of(this::noteRefusals));
     private BiConsumer<Machine, CoverageMark> witness = (_, _) -> {};
@@ -176,7 +177,16 @@ public final class Cluster {
         });
     }
 
+    /** Whether a {@link Rollout} has killed this very process. */
+    public boolean hasReplaced(WorkerInfo process) {
+        return lifeEndedByRollout.getOrDefault(process.id(), -1) == process.pid();
+    }
+
     void restart(Machine machine) {
+        String id = machine.workerId();
+        if (id != null) {
+            lifeEndedByRollout.put(id, machine.lives());
+        }
         machine.kill();
         boot(machine);
     }
