@@ -18,6 +18,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Placement](decisions/placement.md)
 - [Binding a batch to its connection and its leader](decisions/bound-batches.md)
 - [Feature levels](decisions/feature-levels.md)
+- [Going on past a stalled output partition](decisions/stalled-outputs.md)
+- [What a failover asks of the outputs](decisions/failover-cost.md)
 
 ## State
 - [State in memory](decisions/state-in-memory.md)
