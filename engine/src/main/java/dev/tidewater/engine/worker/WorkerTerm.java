@@ -149,6 +149,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 committer::roundNanos,
                 () -> committer.earliestMillis(clock.lowestMillis()),
                 this::wake);
+        inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         Stages stages = new Stages(
@@ -194,6 +195,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 workshop, ranges.values(), snapshots, cuts, guard, scrubber, worker, parts::problems);
 
         parts.onStart(link::start);
+        parts.onStart(reports::start);
         parts.onStart(this::proveItCanCommit).reporting(committer::problems);
         parts.reporting(
                 () -> workshop.services().problem(facilities.admission().info().id()).stream()

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -20,9 +21,16 @@ public final class Overrides {
             Map.of("us", 1_000L, "ms", 1_000_000L, "s", 1_000_000_000L, "m", 60_000_000_000L, "h", 3_600_000_000_000L);
     private static final Map<String, Long> BYTES =
             Map.of("", 1L, "B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30);
-    private static final Set<String> MAY_BE_ZERO = Set.of("commit-interval", "transfer-bytes-per-second");
+    private static final Set<String> MAY_BE_ZERO =
+            Set.of("commit-interval", "transfer-bytes-per-second", "slow-workers-percent");
     private static final Set<String> PIECES = Set.of("transfer-chunk-bytes", "block-bytes");
     private static final int MOST_PIECE_BYTES = 4 << 20;
+
+    /** The objective is for the longest wait. At short intervals the p99 is about three of them, which this puts at half of it. */
+    private static final int INTERVALS_PER_OBJECTIVE = 6;
+
+    /** Shorter ones only cost more. */
+    private static final long SHORTEST_INTERVAL_NANOS = 2_000_000;
 
     private Overrides() {}
 
@@ -45,12 +53,21 @@ public final class Overrides {
                 }
                 values.put(sides[0], parse(sides[0], sides[1], type));
             }
+            if (assignments.stream().noneMatch(assignment -> assignment.startsWith("commit-interval="))) {
+                Duration objective = (Duration) Objects.requireNonNull(values.get("latency-objective"));
+                values.put("commit-interval", intervalFor(objective, base.commitInterval()));
+            }
             return Settings.class
                     .getConstructor(types.values().toArray(Class<?>[]::new))
                     .newInstance(values.values().toArray());
         } catch (ReflectiveOperationException e) {
             throw new ProblemException("the settings " + assignments + " do not work: " + e.getCause(), e);
         }
+    }
+
+    private static Duration intervalFor(Duration objective, Duration longest) {
+        long nanos = Math.max(objective.toNanos() / INTERVALS_PER_OBJECTIVE, SHORTEST_INTERVAL_NANOS);
+        return Duration.ofNanos(Math.min(nanos, longest.toNanos()));
     }
 
     /** Empty unless it is like {@code 20ms} or {@code 10m}, and under 292 years. */
@@ -66,6 +83,13 @@ public final class Overrides {
         try {
             if (type == Duration.class) {
                 return Duration.ofNanos(quantity(name, text, NANOS, "a duration such as 10ms or 2s"));
+            }
+            if (name.endsWith("-percent")) {
+                long percent = quantity(name, text, Map.of("", 1L), "a whole number from 0 to 100");
+                if (percent > 100) {
+                    throw new ProblemException("--set " + name + "=" + text + ": give 100 at most");
+                }
+                return (int) percent;
             }
             long number = quantity(name, text, BYTES, "a size such as 4096 or 512MiB");
             if (name.equals("commit-bytes") && number > Settings.MOST_COMMIT_BYTES) {
