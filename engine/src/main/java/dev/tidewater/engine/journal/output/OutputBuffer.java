@@ -14,13 +14,14 @@ public final class OutputBuffer {
     private final OutputTopic topic;
     private final Partition partition;
     private final ByteWriter records = new ByteWriter(256);
-    private final long producerId;
+    private final String writer;
     private final FeatureGate features;
     private int count;
     private long nextSequence;
 
-    public OutputBuffer(OutputTopic topic, int partition, long producerId, FeatureGate features) {
-        this.producerId = producerId;
+    /** @param writer from {@link ResultIds#writerOf} */
+    public OutputBuffer(OutputTopic topic, int partition, String writer, FeatureGate features) {
+        this.writer = writer;
         this.features = features;
         this.topic = topic;
         this.partition = new Partition(topic.name(), partition);
@@ -61,7 +62,7 @@ public final class OutputBuffer {
 
     public void add(OutputRecords.Entry entry) {
         boolean getsId = topic.hasIds() && features.has(Feature.OUTPUT_IDS);
-        OutputRecords.write(records, getsId ? ResultIds.addTo(entry, producerId, nextSequence + count) : entry);
+        OutputRecords.write(records, getsId ? ResultIds.addTo(entry, writer, nextSequence + count) : entry);
         count++;
     }
 

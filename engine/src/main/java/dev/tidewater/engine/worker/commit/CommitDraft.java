@@ -60,7 +60,7 @@ public final class CommitDraft {
     private final BitSet rekeyedTopics = new BitSet();
 
     private final boolean readsByAnotherHash;
-    private final long producerId;
+    private final String writer;
     private final FeatureGate features;
     private @Nullable Consumer<Partition> onWrite;
     private Predicate<Partition> isFull = _ -> false;
@@ -69,7 +69,7 @@ public final class CommitDraft {
     private long bytes;
 
     public CommitDraft(Job job, JobTopology layout, long producerId, FeatureGate features) {
-        this.producerId = producerId;
+        this.writer = ResultIds.writerOf(producerId, layout.instance());
         this.features = features;
         this.outputs = job.outputs();
         this.readsByAnotherHash =
@@ -380,7 +380,7 @@ public final class CommitDraft {
     private OutputBuffer buffer(Topic topic, int partition) {
         OutputBuffer buffer = topic.buffers()[partition];
         if (buffer == null) {
-            buffer = new OutputBuffer(topic.known(), partition, producerId, features);
+            buffer = new OutputBuffer(topic.known(), partition, writer, features);
             topic.buffers()[partition] = buffer;
         }
         if (buffer.isEmpty()) {

@@ -36,11 +36,17 @@ final class OneCommit {
 
     /** @param outputs all to the topic "out" */
     OneCommit(Output<?, ?>... outputs) {
+        this("test", outputs);
+    }
+
+    OneCommit(String instance, Output<?, ?>... outputs) {
         Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
                 .writing(outputs)
                 .process((_, _, context) -> function.accept(context));
         JobTopology layout = new JobTopology(
-                "test", List.of(new JobTopology.Input("in", "in", 1, false)), List.of(new JobTopology.Topic("out", 1)));
+                instance,
+                List.of(new JobTopology.Input("in", "in", 1, false)),
+                List.of(new JobTopology.Topic("out", 1)));
         draft = new CommitDraft(job, layout, 1, new FeatureGate(layout.featureLevel()));
         call = new JobCall<>(
                 job,

@@ -49,6 +49,18 @@ class WholeRecordsTest {
         assertThat(sealed(commit)).extracting(WholeRecordsTest::valueOf).containsExactly("a", "tombstone", "b");
     }
 
+    @Test
+    void jobsOnTwoKafkasGiveDifferentIdsAlthoughTheirProducerIdsAreEqual() {
+        assertThat(firstIdOf("bills-on-one-kafka")).isNotEqualTo(firstIdOf("bills-on-another"));
+    }
+
+    private static String firstIdOf(String instance) {
+        Output<String, String> output = LATEST.withIds();
+        OneCommit commit = new OneCommit(instance, output);
+        commit.accept(commit.newKey("key"), context -> context.emit(output, "key", "a"));
+        return sealed(commit).getFirst().headers().getLast().text();
+    }
+
     private static String valueOf(Entry record) {
         return record.value() == null ? "tombstone" : new String(record.value(), UTF_8);
     }
