@@ -232,12 +232,13 @@ final class Cluster {
         }
     }
 
-    /** After a crash the new worker holds its requests back for a while, in which nothing else happens. */
+    /** After a crash the new worker holds its requests back for a while, which may be long enough to count as a stall. */
     private JobStatus runUntilAnswered() {
+        long startNanos = loop.nanos();
         while (true) {
             runUntilQuiet();
             JobStatus status = ask(Client::status);
-            if (!status.problems().isEmpty()
+            if (loop.nanos() - startNanos > PATIENCE_NANOS
                     || status.ranges().stream()
                             .noneMatch(range -> range.waitsFor().equals(Optional.of(Wait.SERVICE)))) {
                 return status;
