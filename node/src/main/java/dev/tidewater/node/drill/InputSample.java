@@ -8,10 +8,11 @@ import java.util.Map;
  * Records from a job's input topics.
  *
  * @param topics has no empty list
+ * @param results the newest records of its outputs
  * @param position changes when the job reads on
  */
-public record InputSample(Map<String, List<Entry>> topics, long position) {
-    public static final InputSample EMPTY = new InputSample(Map.of(), 0);
+public record InputSample(Map<String, List<Entry>> topics, Map<String, List<Entry>> results, long position) {
+    public static final InputSample EMPTY = new InputSample(Map.of(), Map.of(), 0);
 
     boolean isEmpty() {
         return topics.isEmpty();

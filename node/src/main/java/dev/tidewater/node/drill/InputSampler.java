@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputSampler implements Supplier<InputSample> {
     private static final int PARTITIONS_PER_TOPIC = 4;
     private static final int RECORDS_PER_PARTITION = 5000;
+    private static final int RESULTS_PER_OUTPUT = 200;
     private static final int BYTES_PER_PARTITION = 1 << 20;
     private static final int MAX_RECORD_BYTES = 64 << 10;
     private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -40,12 +41,14 @@ public final class InputSampler implements Supplier<InputSample> {
     private final Executor loop;
     private final Log log;
     private final Consumer<Consumer<Result<JobStatus>>> askStatus;
+    private final List<String> outputs;
 
     /** The log and the status are used only on the loop. */
-    public InputSampler(Executor loop, Log log, Consumer<Consumer<Result<JobStatus>>> askStatus) {
+    public InputSampler(Executor loop, Log log, Consumer<Consumer<Result<JobStatus>>> askStatus, List<String> outputs) {
         this.loop = loop;
         this.log = log;
         this.askStatus = askStatus;
+        this.outputs = outputs;
     }
 
     /** Whatever fails is left out. */
@@ -76,19 +79,29 @@ public final class InputSampler implements Supplier<InputSample> {
                         .filter(site -> site.partition().equals(partition))
                         .map(CallSite::offset)
                         .collect(Collectors.toSet());
-                read(partition, committed.getOrDefault(index, 0L), skipped, entries);
+                read(partition, committed.getOrDefault(index, 0L), RECORDS_PER_PARTITION, skipped, entries);
             }
             if (!entries.isEmpty()) {
                 topics.put(stage.topic(), entries);
             }
         }
-        return new InputSample(topics, position);
+        return new InputSample(topics, topics.isEmpty() ? Map.of() : newestResults(), position);
     }
 
-    private void read(Partition partition, long until, Set<Long> skipped, List<Entry> into) {
-        long offset = this.<Log.Extent>ask(then -> log.estimateExtent(partition, then))
-                .map(extent -> Math.max(extent.start(), until - RECORDS_PER_PARTITION))
-                .orElse(until);
+    private Map<String, List<Entry>> newestResults() {
+        Map<String, List<Entry>> results = new HashMap<>();
+        for (String topic : outputs) {
+            List<Entry> entries = new ArrayList<>();
+            read(new Partition(topic, 0), Long.MAX_VALUE, RESULTS_PER_OUTPUT, Set.of(), entries);
+            results.put(topic, entries);
+        }
+        return results;
+    }
+
+    private void read(Partition partition, long limit, int count, Set<Long> skipped, List<Entry> into) {
+        Log.Extent extent = this.<Log.Extent>ask(then -> log.estimateExtent(partition, then)).orElse(new Log.Extent(0, 0));
+        long until = Math.min(limit, extent.end());
+        long offset = Math.max(extent.start(), until - count);
         long bytes = 0;
         while (offset < until && bytes < BYTES_PER_PARTITION) {
             long from = offset;

@@ -1,5 +1,6 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -20,8 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>The first has only the {@link StandIn}, since the worker cannot sample the input before it has joined.
- *   <li>As soon as there is a sample, a drill of the job takes its place. The worker is warm when that ends, or when the first
- *       ends and there is no sample.
+ *   <li>As soon as there is a sample, a {@link CodecDrill} runs on it. If the job allows that, a drill of the job then takes
+ *       the first one's place. The worker is warm when all have ended, or when the first ends and there is no sample.
  *   <li>It then samples again every minute, because traffic changes, until the worker is needed or the job's code hangs.
  * </ol>
  */
@@ -32,6 +33,7 @@ public final class WarmUp {
     private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
 
     private final LoadedJob loaded;
+    private final CodecDrill codecs;
     private final boolean storeIsS3;
     private final Optional<MutualTls> tls;
     private final Path directory;
@@ -44,6 +46,7 @@ public final class WarmUp {
 
     private WarmUp(LoadedJob loaded, boolean storeIsS3, Optional<MutualTls> tls, Path directory, Duration longest) {
         this.loaded = loaded;
+        this.codecs = new CodecDrill(loaded);
         this.storeIsS3 = storeIsS3;
         this.tls = tls;
         this.directory = directory;
@@ -81,9 +84,10 @@ public final class WarmUp {
         return warm || stopped.isDone() || System.nanoTime() - beganNanos > longest.toNanos() / 2;
     }
 
-    /** Does not wait. */
+    /** Waits only for one call of a codec. */
     public void stop() {
         stopped.complete(true);
+        codecs.stop();
         Drill drill = current;
         if (drill != null) {
             drill.stop("the worker is needed");
@@ -92,11 +96,13 @@ public final class WarmUp {
 
     private void run(Drill first) {
         try {
-            if (loaded.allowsWarmUp() && loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
+            LowPriority.forThisThread();
+            ClassPreloader.run(loaded, stopped::isDone);
+            if (loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
                 drillTheJob(first, sampler.join());
             }
         } catch (Throwable e) {
-            LOG.warn("The warm-up could not build the job again, so the first move may be felt more", JobFailure.of(e));
+            LOG.warn("The warm-up failed in the job's code, so the first move may be felt more", JobFailure.of(e));
         }
         first.awaitEnd();
         warm = true;
@@ -108,19 +114,23 @@ public final class WarmUp {
         long drilledPosition = -1;
         while (!stopped.isDone()) {
             boolean isLastTry = !first.isRunning();
+            warm = warm || (isLastTry && drilledPosition >= 0);
             InputSample sample = samples.get();
             if (!sample.isEmpty() && sample.position() != drilledPosition) {
-                // Its own, since a function may keep scratch fields or a cache, and the real one must not see ours.
-                copy = copy == null ? loaded.another().get() : copy;
-                first.stop("there is input to go on with");
-                first.awaitEnd();
-                if (!drill(StandIn.beside(copy.job()), copy.loader(), sample).awaitEnd()) {
-                    return;
+                drillCodecs(sample);
+                if (loaded.allowsWarmUp()) {
+                    // Its own, since a function may keep scratch fields or a cache that the real one must not see.
+                    copy = copy == null ? loaded.another().get() : copy;
+                    first.stop("there is input to go on with");
+                    first.awaitEnd();
+                    if (!drill(StandIn.beside(copy.job()), copy.loader(), sample).awaitEnd()) {
+                        return;
+                    }
+                    pause = MAX_PAUSE;
                 }
                 drilledPosition = sample.position();
-                pause = MAX_PAUSE;
             }
-            warm = isLastTry || drilledPosition >= 0;
+            warm = isLastTry || (drilledPosition >= 0 && !first.isRunning());
             if (warm) {
                 stopped.copy()
                         .completeOnTimeout(false, pause.toMillis(), TimeUnit.MILLISECONDS)
@@ -130,6 +140,16 @@ public final class WarmUp {
             }
             // Each try asks the controller, which may have hundreds of spares.
             pause = Duration.ofMillis(Math.min(pause.toMillis() * 3 / 2, MAX_PAUSE.toMillis()));
+        }
+    }
+
+    /** Only meanwhile has this thread the job's class loader, which the threads of a drill must not inherit. */
+    private void drillCodecs(InputSample sample) {
+        loaded.claimThread();
+        try {
+            codecs.run(sample, longest.dividedBy(4));
+        } finally {
+            Thread.currentThread().setContextClassLoader(WarmUp.class.getClassLoader());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.api.Output;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.NativeCompression;
 import dev.tidewater.adapters.runtime.EventLoop;
@@ -153,7 +154,6 @@ public final class Node {
         LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
         CompletableFuture<Boolean> granted = new CompletableFuture<>();
         var _ = granted.thenRunAsync(() -> {
-            drill.ifPresent(WarmUp::stop);
             LowPriority.forJvmBackgroundWork();
             EarlyCollections.start(loop);
         });
@@ -178,15 +178,23 @@ public final class Node {
             monitor.excuseStalls(calls::hasMovedLately);
             worker.warmWhen(warm);
             shutdown.drainFirst(loop, worker, drainTimeout);
-            worker.whenGranted(() -> granted.complete(true));
+            worker.whenGranted(() -> {
+                if (granted.complete(true)) {
+                    drill.ifPresent(WarmUp::stop);
+                }
+            });
             drill.ifPresent(running -> {
-                running.sampleWith(new InputSampler(loop, ports.log(), worker.client()::status));
+                running.sampleWith(new InputSampler(loop, ports.log(), worker.client()::status, publishedTopics()));
                 exerciseDuring(running, worker);
             });
             return worker.client();
         });
         shutdown.nothingToDrain();
         LOG.info("Worker {} has been released, and exits", id);
+    }
+
+    private List<String> publishedTopics() {
+        return config.job().outputs().stream().filter(output -> !output.isInternal()).map(Output::topic).toList();
     }
 
     /** The drill has a log in memory, so the real one needs warming beside it. */

@@ -1,5 +1,6 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.api.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -111,14 +112,55 @@ class WarmUpTest {
     }
 
     @Test
-    void aJobThatHasNotAllowedItIsNeitherSampledNorRun() {
+    void ofAJobThatHasNotAllowedItOnlyTheCodecsOfItsInputAreRunAndOnlyUntilTheWorkerIsNeeded() {
         allowsWarmUp = false;
+        CountingCodec ofInput = new CountingCodec();
+        CountingCodec ofOutput = new CountingCodec();
         input.set(sampleOf("/home"));
-        WarmUp warmUp = begin(() -> timed("clicks").process((_, _, _) -> calls.incrementAndGet()));
+        WarmUp warmUp = begin(() -> Job.reading("clicks", Codecs.STRING, ofInput)
+                .writing(Output.appends("views", Codecs.STRING, ofOutput))
+                .process((_, _, _) -> calls.incrementAndGet()));
 
-        await().atMost(PATIENCE).until(warmUp::isWarm);
-        assertThat(samplings).hasValue(0);
+        await().atMost(PATIENCE).until(() -> warmUp.isWarm() && ofInput.decoded.get() > 1000);
+        warmUp.stop();
+        await().atMost(PATIENCE).until(() -> Thread.getAllStackTraces().keySet().stream()
+                        .noneMatch(thread -> thread.getName().equals("warm-up")));
+        assertThat(ofOutput.decoded).hasValue(0);
         assertThat(calls).hasValue(0);
+    }
+
+    @Test
+    void theClassesThatAProviderLeadsToAreLoadedButNotInitialized() {
+        List<String> roots = List.of(Provider.class.getName());
+        AtomicInteger steps = new AtomicInteger();
+
+        assertThat(ClassPreloader.load(getClass().getClassLoader(), roots, () -> steps.incrementAndGet() > 20)).contains(Library.class.getName());
+    }
+
+    private static final class Provider implements Supplier<Object> {
+        @Override
+        public Object get() {
+            return Library.UNSAFE_TO_MAKE;
+        }
+    }
+
+    private static final class Library {
+        static final Object UNSAFE_TO_MAKE = List.of().getFirst();
+    }
+
+    private static final class CountingCodec implements Codec<String> {
+        final AtomicInteger decoded = new AtomicInteger();
+
+        @Override
+        public byte[] encode(String value) {
+            return Codecs.STRING.encode(value);
+        }
+
+        @Override
+        public String decode(byte[] bytes, int offset, int length) {
+            decoded.incrementAndGet();
+            return Codecs.STRING.decode(bytes, offset, length);
+        }
     }
 
     /** Its events never change their time, as in a sample that is played again. */
@@ -130,7 +172,7 @@ class WarmUpTest {
         List<Entry> entries = Stream.of(pages)
                 .map(page -> new Entry(Codecs.STRING.encode("ann"), Codecs.STRING.encode(page), List.of()))
                 .toList();
-        return new InputSample(Map.of("clicks", entries), 1);
+        return new InputSample(Map.of("clicks", entries), Map.of("views", entries), 1);
     }
 
     private WarmUp begin(Supplier<Job> jobs) {
