@@ -6,6 +6,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import java.util.function.Predicate;
 
 /** Brings what the old owners had in memory, which ends most misses long before the runs land. It is only a help. */
 final class WorkingSetCopy {
@@ -24,13 +25,14 @@ final class WorkingSetCopy {
         this.cache = cache;
     }
 
-    void start() {
+    /** @param isHere whether a source's cache is on this worker, and is taken up in place */
+    void start(Predicate<Source> isHere) {
         failed = sources.predecessors()
                         .mapToLong(source ->
                                 source.range().slice().intersect(slice).width())
                         .sum()
                 < slice.width();
-        sources.predecessors().forEach(source -> {
+        sources.predecessors().filter(isHere.negate()).forEach(source -> {
             running++;
             pull(source, 0);
         });
