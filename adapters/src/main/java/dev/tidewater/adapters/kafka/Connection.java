@@ -96,6 +96,14 @@ final class Connection {
         return isOpen() && nanos - openedNanos > 0;
     }
 
+    boolean isUp() {
+        return client.isReady(node, System.currentTimeMillis());
+    }
+
+    long quietMillis() {
+        return timers.nowMillis() - activeMillis;
+    }
+
     void warm() {
         client.ready(node, System.currentTimeMillis());
     }
@@ -203,7 +211,10 @@ final class Connection {
             return;
         }
         activeMillis = timers.nowMillis();
-        if (response.hasResponse()) {
+        if (response.hasResponse() && call.request().apiKey() == ApiKeys.API_VERSIONS) {
+            // It only keeps the socket alive, and says nothing of how the lane's own requests fare.
+            inFlight = null;
+        } else if (response.hasResponse()) {
             pace.waited(activeMillis - sentMillis);
             int throttleMillis = response.responseBody().throttleTimeMs();
             // Metadata counts towards no quota of bytes, so an answer with no pause does not show that one has been

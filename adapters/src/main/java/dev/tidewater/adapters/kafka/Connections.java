@@ -102,6 +102,7 @@ final class Connections implements AutoCloseable {
                 MetadataRecoveryStrategy.NONE,
                 BootstrapConfiguration.DISABLED,
                 /* metadataClusterCheckEnable= */ false);
+        new KeepAlive(settings, timers, byId, this::add).start();
     }
 
     /** The time to allow a request that may carry this much, so that a slow link is not taken for a dead broker. */
@@ -165,7 +166,7 @@ final class Connections implements AutoCloseable {
             Consumer<Result<R>> then) {
         long now = timers.nowMillis();
         Endpoint broker = connection.broker();
-        connection.add(new Connection.Call(request, now, timeoutMillis, expired, result -> {
+        add(connection, new Connection.Call(request, now, timeoutMillis, expired, result -> {
             switch (result) {
                 case Result.Ok<AbstractResponse>(AbstractResponse response) -> {
                     outages.onAnswer(broker);
@@ -182,6 +183,10 @@ final class Connections implements AutoCloseable {
             }
             then.accept(Answers.derive(result, response -> Result.ok(responseType.cast(response))));
         }));
+    }
+
+    private void add(Connection connection, Connection.Call call) {
+        connection.add(call);
         busy.add(connection);
     }
 

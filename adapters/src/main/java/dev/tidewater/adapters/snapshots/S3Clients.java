@@ -21,6 +21,9 @@ final class S3Clients {
     /** Long, because a server may join a large object's parts in silence. Reads have far shorter limits of their own. */
     private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(2);
 
+    /** A gateway may forget a quiet connection and then drop its packets. A new one costs far less than that timeout. */
+    private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
+
     private S3Clients() {}
 
     static S3Client build(@Nullable URI endpoint, @Nullable String region) {
@@ -28,6 +31,7 @@ final class S3Clients {
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(MAX_CONNECTIONS)
                         .connectionTimeout(CONNECT_TIMEOUT)
+                        .connectionMaxIdleTime(MAX_IDLE_TIME)
                         .socketTimeout(SILENCE_TIMEOUT));
         if (endpoint != null) {
             // Many servers other than Amazon's lack chunked uploads and trailing checksums. Runs carry their own.

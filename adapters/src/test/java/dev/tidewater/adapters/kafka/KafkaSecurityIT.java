@@ -238,6 +238,25 @@ class KafkaSecurityIT {
     }
 
     @Test
+    void theFirstAppendAfterAQuietSpellPassesAGatewayThatForgetsQuietConnections() throws Exception {
+        Partition control =
+                new Partition(createTopics(withCertificate(identity)).control(), 0);
+        link.setRoundTrip(Duration.ZERO);
+        link.forgetAfter(Duration.ofSeconds(3));
+        Map<String, String> config = atADistance();
+        config.put("connections.max.idle.ms", "600");
+        try (KafkaLog log = KafkaLog.connect(config, Runnable::run)) {
+            KafkaSecurityIT.<Long>eventually(then -> log.append(control, new byte[1], then));
+            Thread.sleep(4000);
+
+            assertThat(KafkaSecurityIT.<Long>call(then -> log.append(control, new byte[1], then)))
+                    .isInstanceOf(Result.Ok.class);
+        } finally {
+            link.forgetAfter(Duration.ofDays(1));
+        }
+    }
+
+    @Test
     void aMalformedLoginIsNotQuoted() throws Exception {
         Map<String, String> config = withPassword("PLAIN", "unquoted horse");
 

@@ -18,6 +18,7 @@ final class SlowLink implements AutoCloseable {
     private final ServerSocket server;
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private volatile Duration roundTrip = Duration.ZERO;
+    private volatile Duration memory = Duration.ofDays(1);
 
     SlowLink(int port, int targetPort) throws IOException {
         server = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
@@ -26,7 +27,7 @@ final class SlowLink implements AutoCloseable {
                 Socket client = server.accept();
                 Socket broker = new Socket(InetAddress.getLoopbackAddress(), targetPort);
                 sockets.addAll(List.of(client, broker));
-                background(() -> client.getInputStream().transferTo(broker.getOutputStream()));
+                background(() -> forward(client, broker));
                 background(() -> delay(broker, client));
             }
         });
@@ -36,11 +37,29 @@ final class SlowLink implements AutoCloseable {
         roundTrip = newRoundTrip;
     }
 
+    /** Connections that are opened from now on lose all that is sent on them, once they have been quiet for so long. */
+    void forgetAfter(Duration quiet) {
+        memory = quiet;
+    }
+
     @Override
     public void close() throws IOException {
         server.close();
         for (Socket socket : sockets) {
             socket.close();
+        }
+    }
+
+    private Void forward(Socket from, Socket to) throws IOException {
+        long memoryNanos = memory.toNanos();
+        byte[] buffer = new byte[1 << 16];
+        while (true) {
+            long quietSinceNanos = System.nanoTime();
+            int length = from.getInputStream().read(buffer);
+            if (length < 0 || System.nanoTime() - quietSinceNanos > memoryNanos) {
+                return null;
+            }
+            to.getOutputStream().write(buffer, 0, length);
         }
     }
 

@@ -22,10 +22,15 @@ public sealed interface Response {
     record Sections(
             @Field(1) List<byte[]> sections, @Field(2) long nextCommit) implements Response {}
 
-    /** There is no more when {@code nextPosition} is negative. */
+    /**
+     * There is no more when {@code nextPosition} is negative.
+     *
+     * @param lacksKeys whether owners before the sender may have keys in memory that it has not
+     * @param lacksReadAhead whether the sender has only the briefs of many keys
+     */
     @Case(4)
     record WorkingSet(
-            @Field(3) List<PackedKey> packedKeys, @Field(2) int nextPosition) implements Response {}
+            @Field(3) List<PackedKey> packedKeys, @Field(2) int nextPosition, @Field(value = 310, optional = true) boolean lacksKeys, @Field(value = 311, optional = true) boolean lacksReadAhead) implements Response {}
 
     /** @param leavesInMillis when the sender exits, if it has been told to; only a hint */
     @Case(5)

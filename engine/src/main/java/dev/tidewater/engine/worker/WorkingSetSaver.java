@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Settings;
@@ -109,7 +110,7 @@ final class WorkingSetSaver {
             List<PackedKey> keys = new ArrayList<>();
             int next = state.cache()
                     .exportWorkingSet(
-                            range.range().slice(), position, BYTES_PER_STEP, WorkingSetSaver::bytesOfKey, false, keys);
+                            range.range().slice(), position, BYTES_PER_STEP, WorkingSetSaver::bytesOfKey, WorkingSetPart.ENTRIES, keys);
             ByteWriter section = new ByteWriter(BYTES_PER_STEP);
             keys.forEach(key -> WorkingSetFile.write(section, key));
             sections.add(section.toArray());

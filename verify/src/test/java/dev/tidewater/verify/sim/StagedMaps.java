@@ -55,6 +55,7 @@ abstract class StagedMaps {
     final List<String> pageSenders = new ArrayList<>();
 
     long pageBytes;
+    boolean losesWorkingSets;
 
     private final Operator operator;
     private final Map<String, Map<Long, Long>> maps = new HashMap<>();
@@ -193,15 +194,15 @@ abstract class StagedMaps {
 
         @Override
         public void send(Address peer, Lane lane, byte[] message) {
-            if (Message.FORMAT.decode(message) instanceof Message.Reply reply
-                    && reply.response() instanceof Response.Pages) {
+            Response response = Message.FORMAT.decode(message) instanceof Message.Reply reply ? reply.response() : null;
+            if (response instanceof Response.Pages) {
                 pageSenders.add(machine.host());
                 pageBytes += message.length;
                 ports.loop()
                         .schedule(
                                 ROUND_TRIP_MILLIS * Timeline.MILLIS,
                                 () -> ports.network().send(peer, lane, message));
-            } else {
+            } else if (!losesWorkingSets || !(response instanceof Response.WorkingSet)) {
                 ports.network().send(peer, lane, message);
             }
         }

@@ -18,6 +18,9 @@ final class PageExport {
     /** A key seldom walks through its maps at more places than this. */
     private static final int MAX_CURSORS = 6;
 
+    /** About three small cells. */
+    private static final int BRIEF_CURSOR_BYTES = 56;
+
     private final CellReader reader = new CellReader();
     private final CellWriter writer = new CellWriter();
 
@@ -45,7 +48,11 @@ final class PageExport {
      * Adds all of a small key, but for what it has walked past. Of a larger one it adds the values, and then what lies ahead of
      * the places where its latest calls looked.
      */
-    void addWorkingSet(CachedKey key, int maxBytes, boolean withValues, List<Page> out) {
+    void addWorkingSet(CachedKey key, int maxBytes, WorkingSetPart wanted, List<Page> out) {
+        if (wanted == WorkingSetPart.REST && !hasExcerpts(key)) {
+            return;
+        }
+        boolean isBrief = wanted == WorkingSetPart.BRIEF && hasExcerpts(key);
         List<CachedPage> pages = new ArrayList<>(Math.min(key.pageCount(), MAX_CURSORS));
         long keyBytes = 0;
         for (int i = 0; i < key.pageCount() && !key.hasManyPages(); i++) {
@@ -64,9 +71,9 @@ final class PageExport {
         int bytes = 0;
         for (CachedPage page : pages) {
             boolean hasValue = startsWithValue(page);
-            if (keyBytes > maxBytes && !hasValue) {
+            if ((isBrief || keyBytes > maxBytes) && !hasValue) {
                 walked.add(page);
-            } else if (withValues || !hasValue || hasEntries(page)) {
+            } else if (wanted != WorkingSetPart.ENTRIES || !hasValue || hasEntries(page)) {
                 Page part = page.walked && !hasValue ? fromCursor(page) : page.toPage();
                 if (bytes + part.cells().length + OVERHEAD_BYTES <= maxBytes) {
                     out.add(part);
@@ -74,7 +81,18 @@ final class PageExport {
                 }
             }
         }
-        addCursors(key, walked, maxBytes - bytes, out);
+        addCursors(key, walked, maxBytes - bytes, isBrief ? BRIEF_CURSOR_BYTES : maxBytes, out);
+    }
+
+    /** Whether it has pages that end in the middle of a map or a list, with a gap after them. */
+    private static boolean hasExcerpts(CachedKey key) {
+        for (int i = 0; i < key.pageCount() && !key.hasManyPages(); i++) {
+            CachedPage page = Objects.requireNonNull(key.at(i));
+            if (CellNames.areEntries(page.from, page.until) && key.covering(page.until) == null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Page fromCursor(CachedPage page) {
@@ -105,7 +123,7 @@ final class PageExport {
         out.addAll(row.reversed());
     }
 
-    private void addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, List<Page> out) {
+    private void addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, int maxCursorBytes, List<Page> out) {
         pages.removeIf(page -> page.lastCall == 0);
         int reference = pages.isEmpty() ? 0 : pages.getFirst().lastCall;
         pages.sort(Comparator.comparingInt(page -> reference - page.lastCall));
@@ -116,7 +134,7 @@ final class PageExport {
                         key.covering(page.until) != null || page.cells.length > page.cursor + 2 * OVERHEAD_BYTES));
         int bytes = 0;
         for (int i = 0; i < cursors; i++) {
-            int room = (maxBytes - bytes) / (cursors - i) - OVERHEAD_BYTES;
+            int room = Math.min(maxCursorBytes, (maxBytes - bytes) / (cursors - i) - OVERHEAD_BYTES);
             CachedPage page = pages.get(i);
             List<Page> row = new ArrayList<>(2);
             if (room > 0) {

@@ -196,6 +196,20 @@ public final class RangeCache {
         return frozenCaches.drain(slots, this);
     }
 
+    /** Takes more of the pages that the previous owner had in memory, of a key whose brief has come. */
+    public void inheritRest(PackedKey inherited) {
+        CachedKey key = table.find(Keys.hash(inherited.key()), inherited.key(), 0, inherited.key().length);
+        if (key == null || closed || hasEvictedWrites(key.hash)) {
+            return;
+        }
+        if (key.packed != null) {
+            account(inherited.pages().length - key.packed.length);
+            key.packed = inherited.pages();
+        } else {
+            inherit(key, inherited.unpack());
+        }
+    }
+
     /** Says that loads will find the writes of all commits up to this one. */
     public void snapshotHolds(long commit) {
         snapshotThrough = Math.max(snapshotThrough, commit);
@@ -228,13 +242,13 @@ public final class RangeCache {
     /**
      * The pages that answer a query, which must be {@linkplain #knows known}.
      *
-     * @param extraBytes room for the key's working set, which follows them
+     * @param extraBytes room for the brief of the key's working set, which follows them
      */
     public List<Page> answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
         List<Page> pages = new ArrayList<>();
         memory.export.addAnswer(key, loaded, query, pages);
         if (extraBytes > 0) {
-            memory.export.addWorkingSet(key, extraBytes, true, pages);
+            memory.export.addWorkingSet(key, extraBytes, WorkingSetPart.BRIEF, pages);
         }
         return pages;
     }
@@ -256,7 +270,7 @@ public final class RangeCache {
             int position,
             int maxBytes,
             IntUnaryOperator bytesByHash,
-            boolean withValues,
+            WorkingSetPart part,
             List<PackedKey> out) {
         int slot = position;
         List<Page> pages = new ArrayList<>();
@@ -265,7 +279,7 @@ public final class RangeCache {
             bytes += VISIT_BYTES;
             if (key != null && slice.contains(key.hash)) {
                 pages.clear();
-                memory.export.addWorkingSet(key, bytesByHash.applyAsInt(key.hash), withValues, pages);
+                memory.export.addWorkingSet(key, bytesByHash.applyAsInt(key.hash), part, pages);
                 if (key.packed != null || !pages.isEmpty()) {
                     out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));
                     bytes += key.key.length + out.getLast().pages().length;
@@ -412,7 +426,7 @@ public final class RangeCache {
             boolean goesOn = before != null
                     && Arrays.equals(before.until(), page.from())
                     && CellNames.areEntries(before.from(), page.until());
-            if (!pieces.isEmpty() && !goesOn) {
+            if (!pieces.isEmpty() && !goesOn && Arrays.equals(pieces.getFirst().from, page.from())) {
                 pieces.getFirst().lastCall = 1;
             }
             before = page;

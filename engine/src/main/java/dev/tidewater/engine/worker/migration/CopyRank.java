@@ -11,6 +11,7 @@ record CopyRank(Kind kind, long order) implements Comparable<CopyRank> {
     static final CopyRank LOST_WORKING_SET = new CopyRank(Kind.LOST_WORKING_SET, 0);
     static final CopyRank WORKING_SET = new CopyRank(Kind.WORKING_SET, 0);
     static final CopyRank SPANS = new CopyRank(Kind.SPANS, 0);
+    static final CopyRank READ_AHEAD = new CopyRank(Kind.READ_AHEAD, 0);
 
     private static final Comparator<CopyRank> ORDER =
             Comparator.comparing(CopyRank::kind).thenComparingLong(CopyRank::order);
@@ -22,6 +23,8 @@ record CopyRank(Kind kind, long order) implements Comparable<CopyRank> {
         SPANS,
         /** The files of a range whose events are late because it has not landed. */
         AWAITED_FILES,
+        /** The working set's second pass. */
+        READ_AHEAD,
         FILES
     }
 

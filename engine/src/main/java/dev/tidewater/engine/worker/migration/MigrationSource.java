@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -58,7 +59,7 @@ public final class MigrationSource {
                         () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
             case Request.ReadWorkingSet read ->
                 pacer.answer(
-                        CopyRank.WORKING_SET,
+                        partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
                         pacer.usualBytes(),
                         () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
             case Request.ReadRun read
@@ -139,9 +140,16 @@ public final class MigrationSource {
                         Math.max(0, read.position()),
                         facilities.settings().transferChunkBytes(),
                         _ -> WORKING_SET_BYTES_PER_KEY,
-                        true,
+                        partOf(read),
                         keys);
-        return new Response.WorkingSet(keys, next);
+        WorkingSetCopy own = state.workingSet();
+        return new Response.WorkingSet(keys, next, own.lacksKeys(), !state.hasLanded());
+    }
+
+    private static WorkingSetPart partOf(Request.ReadWorkingSet read) {
+        return read.pass()
+                .map(pass -> pass == Request.ReadWorkingSet.Pass.BRIEFS ? WorkingSetPart.BRIEF : WorkingSetPart.REST)
+                .orElse(WorkingSetPart.WHOLE);
     }
 
     private boolean canGive(Request.ReadRun read) {

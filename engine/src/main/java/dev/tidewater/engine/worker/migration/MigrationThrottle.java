@@ -123,6 +123,10 @@ public final class MigrationThrottle {
         return recentBytesPerSecond;
     }
 
+    boolean hasReserve() {
+        return rate.hasReserve();
+    }
+
     /** The size to assume for a piece whose own is not known beforehand. */
     int usualBytes() {
         return settings.transferChunkBytes();

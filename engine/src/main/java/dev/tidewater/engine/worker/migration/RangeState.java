@@ -84,7 +84,7 @@ public final class RangeState {
         this.homecoming = new Homecoming(facilities.ports(), ancestry, cache, frozenCopies);
         this.sources = new PreviousOwners(facilities, grant);
         this.firstTouch = new OnDemandFetcher(facilities, sources);
-        this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
+        this.workingSet = new WorkingSetCopy(facilities, sources, ancestry, lineage.slice(), cache);
         this.restore = new WorkingSetRestore(facilities, lineage, cache, workingSet);
         this.runs = new SstCopy(facilities, sources, lineage, restore);
         this.readBackoff = new Backoff(facilities.ports().loop());
@@ -124,6 +124,10 @@ public final class RangeState {
         return ancestry;
     }
 
+    WorkingSetCopy workingSet() {
+        return workingSet;
+    }
+
     OpenFetches openFetches() {
         return openFetches;
     }
@@ -140,7 +144,8 @@ public final class RangeState {
 
     /** Only from its own disk, and not while a move needs the time. A key asks again at each of its next calls. */
     public boolean mayPrefetch() {
-        return local && !facilities.pacer().isPressed();
+        MigrationThrottle pacer = facilities.pacer();
+        return local && workingSet.isDone() && (workingSet.lacksReadAhead() ? pacer.hasReserve() : !pacer.isPressed());
     }
 
     public boolean mustSaveInheritanceFirst() {
@@ -174,7 +179,7 @@ public final class RangeState {
     public void onEventWaiting(long ageNanos) {
         // A working set or a span that is on its way ends misses much sooner than the files would, and needs their
         // time.
-        boolean onlyFilesHelp = workingSet.isDone() && parkedLoads.isEmpty() && !isAboutToHaveWorkingSet();
+        boolean onlyFilesHelp = workingSet.hasBriefs() && parkedLoads.isEmpty() && !isAboutToHaveWorkingSet();
         if (!local && onlyFilesHelp && facilities.pacer().isLateForState(ageNanos)) {
             runs.hurry();
         }

@@ -50,6 +50,10 @@ final class TransferRate {
         return idleShare >= IDLE_SHARE_TO_RISE;
     }
 
+    boolean hasReserve() {
+        return idleShare >= IDLE_SHARE_TO_HOLD;
+    }
+
     /** @param hasQueue whether pieces are waiting for their turns */
     void endWindow(LoadWindow window, boolean hasQueue) {
         idleShare = (idleShare + window.idleShare()) / 2;

@@ -1,49 +1,79 @@
 package dev.tidewater.engine.worker.migration;
 
+import java.time.Duration;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
-/** Brings what the old owners had in memory, which ends most misses long before the runs land. It is only a help. */
+/**
+ * Brings what the old owners had in memory, which ends most misses long before the files land. It is only a help.
+ *
+ * <p>The first pass brings a brief of each key, which is enough for its next calls. The second brings their read-ahead, at leisure.
+ * An old owner that gave the range up before it had every brief says so, and those before it are then asked too.
+ */
 final class WorkingSetCopy {
+    /** By then the keys that are in use have prefetched what their briefs left out. */
+    private static final long CATCH_UP_NANOS = Duration.ofMinutes(10).toNanos();
+
     private final TermContext facilities;
     private final PreviousOwners sources;
+    private final Ancestry ancestry;
     private final Slice slice;
     private final RangeCache cache;
+    private final long startNanos;
+    private final Set<Source> asked = new HashSet<>();
+    private final List<Source> owingRest = new ArrayList<>();
+    private Predicate<Source> isHere = _ -> false;
+    private Pass pass = Pass.BRIEFS;
     private int running;
     private boolean stopped;
     private boolean failed;
+    private boolean lacksKeys;
+    private boolean lacksReadAhead;
 
-    WorkingSetCopy(TermContext facilities, PreviousOwners sources, Slice slice, RangeCache cache) {
+    WorkingSetCopy(TermContext facilities, PreviousOwners sources, Ancestry ancestry, Slice slice, RangeCache cache) {
         this.facilities = facilities;
         this.sources = sources;
+        this.ancestry = ancestry;
         this.slice = slice;
         this.cache = cache;
+        this.startNanos = facilities.ports().loop().nanos();
     }
 
-    /** @param isHere whether a source's cache is on this worker, and is taken up in place */
-    void start(Predicate<Source> isHere) {
+    /** @param isTakenUp whether a source's cache is on this worker, and is taken up in place */
+    void start(Predicate<Source> isTakenUp) {
+        isHere = isTakenUp;
         failed = sources.predecessors()
                         .mapToLong(source ->
                                 source.range().slice().intersect(slice).width())
                         .sum()
                 < slice.width();
-        sources.predecessors().filter(isHere.negate()).forEach(source -> {
-            running++;
-            pull(source, 0);
-        });
+        sources.predecessors().forEach(this::ask);
     }
 
     void stop() {
         stopped = true;
+        lacksKeys |= !hasBriefs();
     }
 
     boolean isDone() {
         return running == 0;
+    }
+
+    boolean hasBriefs() {
+        return pass == Pass.REST || isDone();
     }
 
     /** Whether some of the range's keys have no old owner that would send their pages. */
@@ -51,21 +81,100 @@ final class WorkingSetCopy {
         return failed;
     }
 
-    private void pull(Source source, int position) {
-        if (stopped || position < 0 || !facilities.memory().canEvictForMore()) {
-            running--;
-            return;
-        }
-        Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position);
-        sources.askPaced(CopyRank.WORKING_SET, source, request, Response.WorkingSet.class, answer -> {
-            failed |= answer.isEmpty();
-            answer.ifPresent(piece -> piece.packedKeys().forEach(this::take));
-            pull(source, answer.map(Response.WorkingSet::nextPosition).orElse(-1));
-        });
+    /** Whether earlier owners may have keys in memory that this epoch has not. */
+    boolean lacksKeys() {
+        return lacksKeys;
     }
 
-    private void take(PackedKey key) {
-        cache.inherit(key);
+    /** Whether many keys may have only their briefs, and so would all prefetch together. */
+    boolean lacksReadAhead() {
+        return lacksReadAhead && facilities.ports().loop().nanos() - startNanos < CATCH_UP_NANOS;
+    }
+
+    private void ask(Source source) {
+        if (!asked.add(source)) {
+            return;
+        }
+        if (isHere.test(source)) {
+            lacksKeys = true;
+            askThoseBefore(source);
+        } else {
+            running++;
+            pull(source, 0);
+        }
+    }
+
+    /** Only the nearest: each of them says whether to go further back. */
+    private void askThoseBefore(Source later) {
+        Slice wanted = later.range().slice().intersect(slice);
+        List<Source> nearest = new ArrayList<>();
+        for (Source source : sources.usable().toList()) {
+            Slice held = source.range().slice();
+            if (source.epoch().compareTo(later.epoch()) < 0
+                    && held.overlaps(wanted)
+                    && ancestry.epochs().contains(source.epoch())
+                    && nearest.stream().noneMatch(it -> it.range().slice().covers(held.intersect(wanted)))) {
+                nearest.add(source);
+            }
+        }
+        lacksReadAhead |= !nearest.isEmpty();
+        nearest.forEach(this::ask);
+    }
+
+    private void pull(Source source, int position) {
+        if (stopped || !facilities.memory().canEvictForMore()) {
+            onSourceDone();
+            return;
+        }
+        Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position, Optional.of(pass));
+        CopyRank rank = pass == Pass.BRIEFS ? CopyRank.WORKING_SET : CopyRank.READ_AHEAD;
+        sources.askPaced(
+                rank,
+                source,
+                request,
+                Response.WorkingSet.class,
+                answer -> answer.ifPresentOrElse(piece -> onPiece(source, piece), () -> onFailure(source)));
+    }
+
+    private void onPiece(Source source, Response.WorkingSet piece) {
+        piece.packedKeys().forEach(key -> take(source, key));
+        lacksReadAhead |= piece.lacksReadAhead();
+        if (pass == Pass.BRIEFS && piece.lacksKeys()) {
+            askThoseBefore(source);
+        }
+        if (piece.nextPosition() >= 0) {
+            pull(source, piece.nextPosition());
+            return;
+        }
+        if (pass == Pass.BRIEFS) {
+            owingRest.add(source);
+        }
+        onSourceDone();
+    }
+
+    private void onFailure(Source source) {
+        failed |= pass == Pass.BRIEFS;
+        lacksKeys |= pass == Pass.BRIEFS;
+        lacksReadAhead = true;
+        onSourceDone();
+    }
+
+    private void onSourceDone() {
+        if (--running == 0 && pass == Pass.BRIEFS) {
+            pass = Pass.REST;
+            running = owingRest.size();
+            owingRest.forEach(source -> pull(source, 0));
+        }
+    }
+
+    private void take(Source source, PackedKey key) {
         facilities.tally().movedBytes += key.pages().length;
+        if (!ancestry.isUnchangedSince(source.epoch(), Keys.hash(key.key()))) {
+            facilities.ports().witness().saw(CoverageMark.STALE_WORKING_SET_KEY_REFUSED);
+        } else if (pass == Pass.BRIEFS) {
+            cache.inherit(key);
+        } else {
+            cache.inheritRest(key);
+        }
     }
 }

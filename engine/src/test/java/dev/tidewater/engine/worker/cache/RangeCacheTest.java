@@ -380,7 +380,7 @@ class RangeCacheTest {
 
     private RangeCache moveTo(CacheBudget other) {
         List<PackedKey> exported = new ArrayList<>();
-        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, _ -> 1024, true, exported);
+        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, _ -> 1024, WorkingSetPart.WHOLE, exported);
         RangeCache next = new RangeCache(other, this::load);
         exported.forEach(next::inherit);
         return next;

@@ -199,14 +199,14 @@ class SstCopyTest implements Tasks, Network {
             earlier.add(new Grant.Source(epoch, new Range(0, slice), owner));
             predecessors.add(new Grant.Predecessor(epoch, Optional.empty()));
         }
-        PreviousOwners sources = new PreviousOwners(
-                facilities, new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false));
+        Grant grant = new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false);
+        PreviousOwners sources = new PreviousOwners(facilities, grant);
         lineage = new RangeManifest(
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(List.of(layer), List.of()),
                 admission,
                 facilities.shelf());
         RangeCache cache = new RangeCache(facilities.memory(), (_, _, _, _) -> {});
-        WorkingSetCopy copy = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
+        WorkingSetCopy copy = new WorkingSetCopy(facilities, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
         return new SstCopy(facilities, sources, lineage, new WorkingSetRestore(facilities, lineage, cache, copy));
     }
 
