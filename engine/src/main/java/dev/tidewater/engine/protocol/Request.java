@@ -35,11 +35,14 @@ public sealed interface Request {
     record ReadWorkingSet(
             @Field(1) Epoch epoch,
             @Field(2) Slice slice,
-            @Field(3) int position, @Field(310) Optional<Pass> pass) implements OfSource {
+            @Field(3) int position,
+            @Field(310) Optional<Pass> pass) implements OfSource {
         /** An older build knows no passes, and asks for or sends everything. */
         public enum Pass {
-            @Case(1) BRIEFS,
-            @Case(2) REST
+            @Case(1)
+            BRIEFS,
+            @Case(2)
+            REST
         }
     }
 

@@ -30,7 +30,11 @@ public sealed interface Response {
      */
     @Case(4)
     record WorkingSet(
-            @Field(3) List<PackedKey> packedKeys, @Field(2) int nextPosition, @Field(value = 310, optional = true) boolean lacksKeys, @Field(value = 311, optional = true) boolean lacksReadAhead) implements Response {}
+            @Field(3) List<PackedKey> packedKeys,
+            @Field(2) int nextPosition,
+            @Field(value = 310, optional = true) boolean lacksKeys,
+            @Field(value = 311, optional = true) boolean lacksReadAhead)
+            implements Response {}
 
     /** @param leavesInMillis when the sender exits, if it has been told to; only a hint */
     @Case(5)

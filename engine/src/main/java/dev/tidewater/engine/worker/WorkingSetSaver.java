@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Settings;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.WorkingSetFile;
 import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.migration.RangeState;
@@ -110,7 +110,12 @@ final class WorkingSetSaver {
             List<PackedKey> keys = new ArrayList<>();
             int next = state.cache()
                     .exportWorkingSet(
-                            range.range().slice(), position, BYTES_PER_STEP, WorkingSetSaver::bytesOfKey, WorkingSetPart.ENTRIES, keys);
+                            range.range().slice(),
+                            position,
+                            BYTES_PER_STEP,
+                            WorkingSetSaver::bytesOfKey,
+                            WorkingSetPart.ENTRIES,
+                            keys);
             ByteWriter section = new ByteWriter(BYTES_PER_STEP);
             keys.forEach(key -> WorkingSetFile.write(section, key));
             sections.add(section.toArray());

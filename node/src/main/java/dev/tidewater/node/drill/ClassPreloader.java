@@ -1,6 +1,5 @@
 package dev.tidewater.node.drill;
 
-import java.util.ServiceLoader;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.node.setup.LoadedJob;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.lang.classfile.constantpool.PoolEntry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -58,7 +58,8 @@ final class ClassPreloader {
         try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
             if (file != null) {
                 for (PoolEntry entry : ClassFile.of().parse(file.readAllBytes()).constantPool()) {
-                    if (entry instanceof ClassEntry named && !named.asInternalName().startsWith("[")) {
+                    if (entry instanceof ClassEntry named
+                            && !named.asInternalName().startsWith("[")) {
                         names.add(named.asInternalName().replace('/', '.'));
                     }
                 }

@@ -79,7 +79,9 @@ final class CodecDrill {
         inCodec.lock();
         try {
             if (!stopped) {
-                exercise.action().accept(exercise.samples().get(round % exercise.samples().size()));
+                exercise.action()
+                        .accept(exercise.samples()
+                                .get(round % exercise.samples().size()));
             }
         } catch (RuntimeException _) {
             // A sample has bad records too.

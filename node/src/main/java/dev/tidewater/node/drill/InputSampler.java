@@ -99,7 +99,8 @@ public final class InputSampler implements Supplier<InputSample> {
     }
 
     private void read(Partition partition, long limit, int count, Set<Long> skipped, List<Entry> into) {
-        Log.Extent extent = this.<Log.Extent>ask(then -> log.estimateExtent(partition, then)).orElse(new Log.Extent(0, 0));
+        Log.Extent extent = this.<Log.Extent>ask(then -> log.estimateExtent(partition, then))
+                .orElse(new Log.Extent(0, 0));
         long until = Math.min(limit, extent.end());
         long offset = Math.max(extent.start(), until - count);
         long bytes = 0;

@@ -123,7 +123,8 @@ public final class WarmUp {
                     copy = copy == null ? loaded.another().get() : copy;
                     first.stop("there is input to go on with");
                     first.awaitEnd();
-                    if (!drill(StandIn.beside(copy.job()), copy.loader(), sample).awaitEnd()) {
+                    if (!drill(StandIn.beside(copy.job()), copy.loader(), sample)
+                            .awaitEnd()) {
                         return;
                     }
                     pause = MAX_PAUSE;

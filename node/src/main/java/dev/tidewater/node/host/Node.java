@@ -1,6 +1,5 @@
 package dev.tidewater.node.host;
 
-import dev.tidewater.api.Output;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.NativeCompression;
 import dev.tidewater.adapters.runtime.EventLoop;
@@ -8,6 +7,7 @@ import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;
 import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.transport.TcpNetwork;
+import dev.tidewater.api.Output;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.savepoints.Origin;
@@ -194,7 +194,10 @@ public final class Node {
     }
 
     private List<String> publishedTopics() {
-        return config.job().outputs().stream().filter(output -> !output.isInternal()).map(Output::topic).toList();
+        return config.job().outputs().stream()
+                .filter(output -> !output.isInternal())
+                .map(Output::topic)
+                .toList();
     }
 
     /** The drill has a log in memory, so the real one needs warming beside it. */

@@ -32,7 +32,8 @@ class InputSamplerTest {
                 log.trim(clicks, 2, _ -> {});
             });
 
-            InputSample sample = new InputSampler(loop, log, then -> then.accept(Result.ok(committedUpTo(5))), List.of()).get();
+            InputSample sample =
+                    new InputSampler(loop, log, then -> then.accept(Result.ok(committedUpTo(5))), List.of()).get();
 
             assertThat(sample.topics().get("clicks")).map(Entry::value).containsExactly(new byte[] {2}, new byte[] {4});
         }

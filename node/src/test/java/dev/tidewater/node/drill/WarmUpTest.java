@@ -1,9 +1,9 @@
 package dev.tidewater.node.drill;
 
-import dev.tidewater.api.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -123,7 +123,8 @@ class WarmUpTest {
 
         await().atMost(PATIENCE).until(() -> warmUp.isWarm() && ofInput.decoded.get() > 1000);
         warmUp.stop();
-        await().atMost(PATIENCE).until(() -> Thread.getAllStackTraces().keySet().stream()
+        await().atMost(PATIENCE)
+                .until(() -> Thread.getAllStackTraces().keySet().stream()
                         .noneMatch(thread -> thread.getName().equals("warm-up")));
         assertThat(ofOutput.decoded).hasValue(0);
         assertThat(calls).hasValue(0);
@@ -134,7 +135,8 @@ class WarmUpTest {
         List<String> roots = List.of(Provider.class.getName());
         AtomicInteger steps = new AtomicInteger();
 
-        assertThat(ClassPreloader.load(getClass().getClassLoader(), roots, () -> steps.incrementAndGet() > 20)).contains(Library.class.getName());
+        assertThat(ClassPreloader.load(getClass().getClassLoader(), roots, () -> steps.incrementAndGet() > 20))
+                .contains(Library.class.getName());
     }
 
     private static final class Provider implements Supplier<Object> {

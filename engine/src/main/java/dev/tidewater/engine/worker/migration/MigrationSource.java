@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.migration;
 
-import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -13,6 +12,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.util.ArrayList;
 import java.util.List;

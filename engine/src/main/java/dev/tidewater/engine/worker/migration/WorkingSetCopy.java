@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.migration;
 
-import java.time.Duration;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.CoverageMark;
@@ -10,6 +9,7 @@ import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -206,7 +206,8 @@ class SstCopyTest implements Tasks, Network {
                 admission,
                 facilities.shelf());
         RangeCache cache = new RangeCache(facilities.memory(), (_, _, _, _) -> {});
-        WorkingSetCopy copy = new WorkingSetCopy(facilities, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
+        WorkingSetCopy copy =
+                new WorkingSetCopy(facilities, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
         return new SstCopy(facilities, sources, lineage, new WorkingSetRestore(facilities, lineage, cache, copy));
     }
 
