@@ -133,7 +133,7 @@ final class WorkingSetCopy {
                 source,
                 request,
                 Response.WorkingSet.class,
-                answer -> answer.ifPresentOrElse(piece -> onPiece(source, piece), () -> onFailure(source)));
+                answer -> answer.ifPresentOrElse(piece -> onPiece(source, piece), this::onFailure));
     }
 
     private void onPiece(Source source, Response.WorkingSet piece) {
@@ -152,7 +152,7 @@ final class WorkingSetCopy {
         onSourceDone();
     }
 
-    private void onFailure(Source source) {
+    private void onFailure() {
         failed |= pass == Pass.BRIEFS;
         lacksKeys |= pass == Pass.BRIEFS;
         lacksReadAhead = true;
