@@ -2,6 +2,7 @@ package dev.tidewater.adapters.runtime;
 
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.ProcessorTime;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.PriorityQueue;
@@ -41,6 +42,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private final long originNanos = System.nanoTime();
     private final Consumer<Throwable> onCrash;
     private final Thread thread;
+    private final ProcessorMeter processor = new ProcessorMeter();
     private long timersScheduled;
     private long actionStartNanos;
     private volatile long idleNanos;
@@ -67,6 +69,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public long cpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public ProcessorTime processorTime() {
+        return processor.read();
     }
 
     @Override
@@ -105,6 +112,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public void close() {
         stopped = true;
+        processor.close();
         LockSupport.unpark(thread);
         try {
             if (!isCurrent() && !thread.join(CLOSE_TIMEOUT)) {
