@@ -31,7 +31,29 @@ public final class CellReader {
         return this;
     }
 
+    /** The usual cell of a map differs from the one before in its last byte alone. That case is small enough to be compiled into a caller's loop. */
     public boolean next() {
+        byte[] bytes = in.array();
+        int at = in.position();
+        if (in.remaining() < 4
+                || bytes[at] != nameLength - 1
+                || bytes[at + 1] != 1
+                || (bytes[at] | bytes[at + 3]) < 0) {
+            return nextOfAnyShape();
+        }
+        takeNeighbour(bytes, at);
+        return true;
+    }
+
+    private void takeNeighbour(byte[] bytes, int at) {
+        shared = bytes[at];
+        name[shared] = bytes[at + 2];
+        valueLength = bytes[at + 3] - 1;
+        valueStart = at + 4;
+        in.skip(4 + Math.max(valueLength, 0));
+    }
+
+    private boolean nextOfAnyShape() {
         if (in.remaining() == 0) {
             return false;
         }
@@ -159,6 +181,10 @@ public final class CellReader {
             if (common <= matched && (matched = matchIfBefore(bytes, at, bound)) < 0) {
                 break;
             }
+            if (common > matched) {
+                at = lastOfSameShape(bytes, at, Math.min(limit - start, maxBytes) + start);
+                sizeAt = at + 2 + suffix;
+            }
             for (int i = 0; i < suffix; i++) {
                 name[common + i] = bytes[at + 2 + i];
             }
@@ -169,6 +195,25 @@ public final class CellReader {
             at = sizeAt + size;
         }
         in.skip(at - start);
+    }
+
+    /**
+     * Where the last starts of a row of cells whose three short lengths are all the same, as they are for numbered entries of one size. Each
+     * replaces the whole suffix of the one before. The processor need not wait for one cell's lengths to find the next, which makes this several times quicker.
+     */
+    private static int lastOfSameShape(byte[] bytes, int first, int limit) {
+        byte common = bytes[first];
+        byte suffix = bytes[first + 1];
+        byte size = bytes[first + 2 + suffix];
+        int stride = 2 + suffix + size;
+        int next = first + stride;
+        while (next + stride <= limit
+                && bytes[next] == common
+                && bytes[next + 1] == suffix
+                && bytes[next + 2 + suffix] == size) {
+            next += stride;
+        }
+        return next - stride;
     }
 
     /**

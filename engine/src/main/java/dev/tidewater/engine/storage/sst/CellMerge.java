@@ -2,7 +2,7 @@ package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
-import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.cell.PageRow;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
 import java.io.IOException;
 import java.util.Objects;
@@ -53,7 +53,7 @@ final class CellMerge {
     }
 
     /** A quick way over a stretch that only one source has. The cell that it last gave must be the writer's last. */
-    void addFollowing(CellWriter out, byte[] bound, int maxSize) {
+    void addFollowing(PageRow out, byte[] bound, int maxSize) {
         if (!mayShadow && deletions.isEmpty()) {
             byte[] end = waiting.isEmpty()
                     ? bound

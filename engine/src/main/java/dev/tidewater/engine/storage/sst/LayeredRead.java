@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class LayeredRead {
     private LayeredRead() {}
 
-    static Page read(List<SstReader> newestFirst, PageQuery query) throws IOException {
+    /** @param pageBytes where the answer to a forward query is cut */
+    static List<Page> read(List<SstReader> newestFirst, PageQuery query, int pageBytes) throws IOException {
         RangeDeletions deletions = deletionsOf(newestFirst, query.key());
         if (query.backward()) {
             return readBackward(newestFirst, deletions, query);
         }
         if (deletions.isEmpty()) {
-            return Lookup.of(query).readFrom(newestFirst);
+            return Lookup.of(query).readFrom(newestFirst, pageBytes);
         }
         Stretch covering = deletions.covering(query.from());
         Stretch next = deletions.after(query.from());
@@ -34,11 +35,11 @@ final class LayeredRead {
                 CellNames.earlier(query.until(), end),
                 query.wantedBytes(),
                 query.aheadBytes());
-        return Lookup.of(within).notBeyond(end).readFrom(above(covering, newestFirst));
+        return Lookup.of(within).notBeyond(end).readFrom(above(covering, newestFirst), pageBytes);
     }
 
     /** Finds a name about the wanted number of bytes before the query's end, and reads forward from there. */
-    private static Page readBackward(List<SstReader> all, RangeDeletions deletions, PageQuery query)
+    private static List<Page> readBackward(List<SstReader> all, RangeDeletions deletions, PageQuery query)
             throws IOException {
         byte[] until = query.until();
         Stretch last = deletions.before(until);
@@ -54,7 +55,7 @@ final class LayeredRead {
         }
         return Lookup.of(new PageQuery(query.key(), from, until, Integer.MAX_VALUE))
                 .notBeyond(until)
-                .readFrom(layers);
+                .readFrom(layers, Integer.MAX_VALUE);
     }
 
     private static byte[] startOfLastBlocks(SstReader layer, Key key, byte[] from, byte[] until, int wantedBytes)

@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.cell.PageRow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,14 +47,15 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
         return new Lookup(query, key, keyMark, stateMark, CellNames.earlier(limit, name), false);
     }
 
-    Page readFrom(List<SstReader> newestFirst) throws IOException {
+    /** Returns an unbroken row of pages of about so many bytes. */
+    List<Page> readFrom(List<SstReader> newestFirst, int pageBytes) throws IOException {
         // A short page will likely be full before it gets to layers whose cells start later.
         byte[] horizon = query.wantedBytes() <= SHORT_PAGE_BYTES ? CellNames.after(query.from()) : query.until();
-        return readFrom(newestFirst, horizon);
+        return readFrom(newestFirst, pageBytes, horizon);
     }
 
     /** Passes over the layers that have no cell before a horizon, and reads again with them if the page does reach one. */
-    private Page readFrom(List<SstReader> newestFirst, byte[] horizon) throws IOException {
+    private List<Page> readFrom(List<SstReader> newestFirst, int pageBytes, byte[] horizon) throws IOException {
         boolean oneCell = query.aheadBytes() == 0 && Arrays.equals(query.until(), CellNames.after(query.from()));
         List<KeyScan> scans = new ArrayList<>(newestFirst.size());
         CellMerge merge = new CellMerge();
@@ -72,7 +74,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             KeyScan scan = new KeyScan(reader, scans.size(), this);
             if (scan.seek()) {
                 if (oneCell && scan.cell.compareTo(query.from()) == 0) {
-                    return pageOf(scan.cell);
+                    return List.of(pageOf(scan.cell));
                 }
                 merge.add(scan);
             }
@@ -81,11 +83,11 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             }
         }
         if (hasAllLayers && scans.isEmpty() && noneHoldsKey(passedOver)) {
-            return Page.NOTHING;
+            return List.of(Page.NOTHING);
         }
-        Page page = pageOf(merge, scans, reach);
-        boolean cutShort = Arrays.equals(page.until(), reach) && CellNames.compare(reach, query.until()) < 0;
-        return cutShort ? readFrom(newestFirst, query.until()) : page;
+        List<Page> row = rowOf(merge, scans, reach, pageBytes);
+        boolean cutShort = Arrays.equals(row.getLast().until(), reach) && CellNames.compare(reach, query.until()) < 0;
+        return cutShort ? readFrom(newestFirst, pageBytes, query.until()) : row;
     }
 
     /** Worth asking, since a key that is known to be new has no more misses. */
@@ -107,9 +109,9 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
         return new Page(query.from(), query.until(), cells.toArray());
     }
 
-    /** The page reaches up to the first cell that it leaves out, which often proves later names absent too. */
-    private Page pageOf(CellMerge merge, List<KeyScan> scans, byte[] reach) throws IOException {
-        CellWriter cells = new CellWriter();
+    /** The row reaches up to the first cell that it leaves out, which often proves later names absent too. */
+    private List<Page> rowOf(CellMerge merge, List<KeyScan> scans, byte[] reach, int pageBytes) throws IOException {
+        PageRow cells = new PageRow(query.from(), pageBytes);
         int deletions = 0;
         byte[] end = reach;
         boolean beforeUntil = true;
@@ -136,7 +138,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             }
         }
         byte[] until = cell == null ? reach : CellNames.earlier(reach, cell.copyName());
-        return new Page(query.from(), earliestFrontier(scans, until), cells.toArray());
+        return cells.finish(earliestFrontier(scans, until));
     }
 
     private static byte[] earliestFrontier(List<KeyScan> scans, byte[] bound) {

@@ -35,7 +35,7 @@ public final class SstFiles {
     }
 
     /** A long answer is cut here, so that the loop can take most of its pages as they are. */
-    private static final int SCAN_PAGE_BYTES = 2048;
+    private static final int SCAN_PAGE_BYTES = 4096;
 
     private final Disk disk;
     private final int blockBytes;
@@ -91,7 +91,7 @@ public final class SstFiles {
      * that cell or its deletion. The page always ends after the query's start.
      */
     public Page read(List<SstView> newestFirst, PageQuery query) throws IOException {
-        return readFrom(readersOf(newestFirst, false), query);
+        return readFrom(readersOf(newestFirst, false), query, Integer.MAX_VALUE).getFirst();
     }
 
     /**
@@ -137,9 +137,7 @@ public final class SstFiles {
                     .filter(page -> query.isAnsweredBy(page.from(), page.until()))
                     .findFirst();
             saved.ifPresent(pages::remove);
-            Page answer = saved.isPresent() ? saved.get() : readFrom(readers, query);
-            boolean isScan = saved.isEmpty() && !query.backward();
-            pages.addAll(0, isScan ? answer.cut(SCAN_PAGE_BYTES) : List.of(answer));
+            pages.addAll(0, saved.isPresent() ? List.of(saved.get()) : readFrom(readers, query, SCAN_PAGE_BYTES));
             return pages;
         } catch (SstReader.NotCached e) {
             return List.of();
@@ -165,10 +163,10 @@ public final class SstFiles {
     }
 
     /** Takes the working sets out of the list. */
-    private static Page readFrom(List<SstReader> readers, PageQuery query) throws IOException {
+    private static List<Page> readFrom(List<SstReader> readers, PageQuery query, int pageBytes) throws IOException {
         readers.removeIf(reader -> reader.layer().run().family() == ColumnFamily.WORKING_SET);
         try {
-            return LayeredRead.read(readers, query);
+            return LayeredRead.read(readers, query, pageBytes);
         } catch (MalformedException e) {
             List<String> names =
                     readers.stream().map(it -> it.layer().run().name()).toList();

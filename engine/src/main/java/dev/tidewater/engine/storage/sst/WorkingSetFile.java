@@ -57,8 +57,9 @@ public final class WorkingSetFile {
         if (file.isEmpty()) {
             return List.of();
         }
-        Page found =
-                Lookup.of(new PageQuery(key, NAME, CellNames.after(NAME), 1)).readFrom(List.of(file.get()));
+        Page found = Lookup.of(new PageQuery(key, NAME, CellNames.after(NAME), 1))
+                .readFrom(List.of(file.get()), Integer.MAX_VALUE)
+                .getFirst();
         CellReader saved = new CellReader().reset(found.cells());
         if (!saved.next()) {
             return List.of();

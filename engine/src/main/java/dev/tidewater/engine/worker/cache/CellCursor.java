@@ -71,6 +71,12 @@ abstract sealed class CellCursor {
     /** Moves to the next cell, if there is one. It must not be out of date. */
     abstract boolean next();
 
+    /** A reader whose remaining cells are the very next ones, if there is one. Whoever takes it must read it to its end. */
+    @Nullable
+    CellReader restOfPage() {
+        return null;
+    }
+
     final boolean standOnWrite(int index) {
         byte[] written = writes.value(index);
         if (written != null) {
@@ -128,13 +134,19 @@ abstract sealed class CellCursor {
         @Override
         boolean next() {
             // The usual step of a long walk, kept small enough to be compiled into its caller.
-            if (inPage && !hasStored && !pageGoesOn && write >= writes.size()) {
+            if (restOfPage() != null) {
                 if (reader.next()) {
                     return standOnStored();
                 }
                 inPage = false;
             }
             return nextOfBoth();
+        }
+
+        @Override
+        @Nullable
+        CellReader restOfPage() {
+            return inPage && !hasStored && !pageGoesOn && write >= writes.size() ? reader : null;
         }
 
         private boolean standOnStored() {

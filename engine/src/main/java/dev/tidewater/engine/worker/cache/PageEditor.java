@@ -18,7 +18,7 @@ final class PageEditor {
     private static final int CUT_PAGE_BYTES = 512;
 
     /** A piece that only one call reads is never rewritten, and is seldom searched. */
-    private static final int UNCACHED_PAGE_BYTES = 4096;
+    private static final int UNCACHED_PAGE_BYTES = 8192;
 
     private final CellReader reader = new CellReader();
     private final CellWriter writer = new CellWriter();

@@ -286,7 +286,7 @@ public final class StateAccess implements KeyState {
         checkThread.run();
     }
 
-    void onCellRead(int valueBytes) {
+    void onCellRead(long valueBytes) {
         bytesRead += valueBytes + OBJECT_BYTES_PER_CELL;
     }
 
@@ -295,8 +295,12 @@ public final class StateAccess implements KeyState {
         try {
             return codec.decode(bytes, offset, length);
         } catch (BadRecordException e) {
-            throw new IllegalStateException("stored state does not suit its codec: " + e.getMessage(), e);
+            throw unsuited(e);
         }
+    }
+
+    static IllegalStateException unsuited(BadRecordException refusal) {
+        return new IllegalStateException("stored state does not suit its codec: " + refusal.getMessage(), refusal);
     }
 
     CachedPage pageAt(byte[] name, byte[] until, int wantedBytes) {

@@ -1,9 +1,11 @@
 package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -89,19 +91,44 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
     }
 
     private List<Map.Entry<K, V>> readAll(byte[] from, byte[] until) {
-        List<Map.Entry<K, V>> entries = new ArrayList<>();
+        List<Map.Entry<K, V>> entries = newList();
         long bytes = 0;
         for (CellCursor cursor = access.cursor(from, until, false, true); cursor.next(); ) {
-            int cellBytes = cursor.nameLength + cursor.valueLength + StateAccess.OBJECT_BYTES_PER_CELL;
-            access.onCellCopied(cellBytes);
-            bytes += cellBytes;
+            entries.add(entryAt(cursor));
+            long copied = cursor.nameLength
+                    + cursor.valueLength
+                    + StateAccess.OBJECT_BYTES_PER_CELL
+                    + addRestOfPage(cursor, entries);
+            access.onCellCopied(copied);
+            bytes += copied;
             if (bytes > StateAccess.MAX_READ_BYTES) {
                 throw new IllegalStateException("one read of state '" + CellNames.stateOf(start, start.length)
                         + "' would take over " + (StateAccess.MAX_READ_BYTES >> 20) + " MiB of memory; use scan()");
             }
-            entries.add(entryAt(cursor));
         }
         return entries;
+    }
+
+    @SuppressWarnings("unchecked") // Then K is Long.
+    private List<Map.Entry<K, V>> newList() {
+        List<?> list =
+                keyCodec.equals(Codecs.LONG) ? new NumberedEntries<>(valueCodec, start.length) : new ArrayList<>();
+        return (List<Map.Entry<K, V>>) list;
+    }
+
+    /** Returns how much memory they count for. */
+    private long addRestOfPage(CellCursor cursor, List<?> entries) {
+        CellReader rest = cursor.restOfPage();
+        if (rest == null || !(entries instanceof NumberedEntries<?> numbered)) {
+            return 0;
+        }
+        int sizeBefore = entries.size();
+        int positionBefore = rest.end();
+        numbered.addFollowing(rest);
+        long bytes =
+                rest.end() - positionBefore + (long) (entries.size() - sizeBefore) * StateAccess.OBJECT_BYTES_PER_CELL;
+        access.onCellRead(bytes);
+        return bytes;
     }
 
     private Map.Entry<K, V> entryAt(CellCursor cell) {

@@ -234,7 +234,7 @@ final class CallRunner {
             return;
         }
         workshop.facilities().tally().misses++;
-        boolean runsOnce = call.isParked() && pending.key.calls == 1 && !pending.peeks;
+        boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
         cache.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
                 call.onLoaded(query, pages);
