@@ -135,7 +135,7 @@ public final class RangeState {
     }
 
     /** Whether its misses have somewhere quick to go. If not, its events are waiting for the transfer, not behind it. */
-    public boolean isServed() {
+    private boolean isServed() {
         return local || sources.predecessors().findAny().isPresent();
     }
 
@@ -171,6 +171,16 @@ public final class RangeState {
         homecoming.onHandovers(handed);
     }
 
+    /** Hears that the range's next event, which was read so long ago, is waiting for a miss. */
+    public void onEventWaiting(long ageNanos) {
+        // A working set or a span that is on its way ends misses much sooner than the files would, and needs their
+        // time.
+        boolean onlyFilesHelp = workingSet.isDone() && parkedLoads.isEmpty() && !isAboutToHaveWorkingSet();
+        if (!local && onlyFilesHelp && facilities.pacer().isLateForState(ageNanos)) {
+            runs.hurry();
+        }
+    }
+
     /** Starts whatever background work is due. */
     public void tick() {
         releaseSpansIfDone();
@@ -185,7 +195,7 @@ public final class RangeState {
             ancestry.forgetIfNeedless();
         }
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
-            facilities.pacer().hurry();
+            facilities.pacer().hurryLostWorkingSets();
         }
         restore.startIfReady();
         retryLoads();
@@ -194,7 +204,7 @@ public final class RangeState {
                 upkeep.dropWorkingSets();
             }
             runs.resume();
-            if (!facilities.pacer().isStandingAside() && !facilities.pacer().isPressed()) {
+            if (!facilities.pacer().isPressed()) {
                 upkeep.mergeIfDue();
             }
         }
