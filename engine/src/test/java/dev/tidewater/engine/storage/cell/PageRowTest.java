@@ -1,12 +1,13 @@
 package dev.tidewater.engine.storage.cell;
 
-import java.util.HexFormat;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PageRowTest {
     private static final int CELLS = 2_000;
@@ -35,7 +36,9 @@ class PageRowTest {
             from = page.until();
         }
         assertThat(from).isEqualTo(bound);
-        assertThat(copied).isEqualTo(cellsOf(new Page(nameOf(0), nameOf(CELLS), all.toArray())).subList(0, CELLS - 100));
+        assertThat(copied)
+                .isEqualTo(cellsOf(new Page(nameOf(0), nameOf(CELLS), all.toArray()))
+                        .subList(0, CELLS - 100));
     }
 
     private static List<String> cellsOf(Page page) {
@@ -43,12 +46,16 @@ class PageRowTest {
         for (CellReader cell = new CellReader().reset(page.cells()); cell.next(); ) {
             assertThat(cell.compareTo(page.from())).isNotNegative();
             assertThat(cell.compareTo(page.until())).isNegative();
-            cells.add(HexFormat.of().formatHex(cell.copyName()) + "=" + HexFormat.of().formatHex(cell.array(), cell.valueStart(), cell.end()));
+            cells.add(HexFormat.of().formatHex(cell.copyName()) + "="
+                    + HexFormat.of().formatHex(cell.array(), cell.valueStart(), cell.end()));
         }
         return cells;
     }
 
     private static byte[] nameOf(int index) {
-        return ByteBuffer.allocate(6).put(CellNames.startOf("m")).putInt(3 * index).array();
+        return ByteBuffer.allocate(6)
+                .put(CellNames.startOf("m"))
+                .putInt(3 * index)
+                .array();
     }
 }
