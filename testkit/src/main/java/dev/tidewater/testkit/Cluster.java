@@ -54,7 +54,9 @@ final class Cluster {
             Settings.DEFAULTS.moveDeadline(),
             Settings.DEFAULTS.failureTimeout(),
             Settings.DEFAULTS.collectionInterval(),
-            Settings.DEFAULTS.callTimeout());
+            Settings.DEFAULTS.callTimeout(),
+            /* latencyObjective= */ Duration.ofDays(1),
+            /* slowWorkersPercent= */ 0);
 
     /** No port takes any time, so after this long without progress there is none to come, and the status is up to date. */
     private static final long QUIET_NANOS =
