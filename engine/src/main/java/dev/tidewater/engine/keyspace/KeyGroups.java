@@ -16,7 +16,12 @@ public final class KeyGroups {
         return hash / WIDTH;
     }
 
-    public static int nearestBound(int hash) {
+    /** The group that a hash is in. */
+    public static Slice sliceOf(int hash) {
+ return new Slice(of(hash) * WIDTH, (of(hash) + 1) * WIDTH);
+}
+
+ public static int nearestBound(int hash) {
         return (hash + WIDTH / 2) / WIDTH * WIDTH;
     }
 

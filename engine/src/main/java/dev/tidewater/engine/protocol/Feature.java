@@ -44,7 +44,10 @@ public enum Feature {
     CREATION_TIME(1),
 
     /** A handover names the keys that were changed since earlier owners froze their copies. */
-    WRITTEN_KEYS(1);
+    WRITTEN_KEYS(1),
+
+    /** A heartbeat says what arrives for each range, and what that costs. */
+    DEMAND(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.worker.task.RangeProcessor;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
@@ -123,9 +126,15 @@ final class HeartbeatBuilder {
                 outputs.repeats(),
                 released.isEmpty() && stored.isEmpty() && pending.isEmpty() ? List.of() : outputs.lateCopies(),
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
-                ranges.stream().flatMap(RangeTask::verdictReports).toList(),
-                pending,
+                ranges.stream().flatMap(RangeTask::verdictReports).toList(), pending, demands(),
                 outputs.topicsOutOfScope());
+    }
+
+    private List<Demand> demands() {
+        return ranges.stream()
+                .filter(_ -> facilities.features().has(Feature.DEMAND))
+                .flatMap(range -> range.whileOpen().flatMap(RangeProcessor::demand).stream())
+                .toList();
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

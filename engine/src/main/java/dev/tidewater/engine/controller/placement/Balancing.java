@@ -24,8 +24,15 @@ final class Balancing {
     private final Profile size;
     private final List<Term> workers;
     private final LoadBounds band;
+    private final double overloaded;
 
     Balancing(Profile load, Profile size, List<Term> workers, LoadBounds band) {
+        this(load, size, workers, band, OVERLOADED);
+    }
+
+    /** @param overloaded the load, in shares, above which it starts */
+    Balancing(Profile load, Profile size, List<Term> workers, LoadBounds band, double overloaded) {
+        this.overloaded = overloaded;
         this.load = load;
         this.size = size;
         this.workers = workers;
@@ -85,7 +92,7 @@ final class Balancing {
 
     /** How far the workers' loads are from needing no plan. */
     double strain(List<Placement> layout) {
-        return Shares.of(layout, workers, load).beyond(STARVED, OVERLOADED);
+        return Shares.of(layout, workers, load).beyond(STARVED, overloaded);
     }
 
     /** Load for each byte against the job's mean, in steps so coarse that an evenly loaded job has only one. */

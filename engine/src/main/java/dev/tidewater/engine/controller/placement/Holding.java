@@ -11,20 +11,28 @@ import java.util.Optional;
  * A range as the planner sees it.
  *
  * @param owner empty if its owner is gone
- * @param load recent events a second in each of {@link LoadBuckets#COUNT} equal parts of the range's slice; empty if unknown
+ * @param load calls a second, of the job's usual cost, in each of {@link LoadBuckets#COUNT} equal parts of the range's slice; empty if unknown
+ * @param hotKeys sorted; their load comes on top of that
  * @param bytes the size of its state
  * @param copies where else its state is, the most complete first
  */
-public record Holding(Range range, Optional<Term> owner, List<Long> load, long bytes, List<Copy> copies) {
+public record Holding(Range range, Optional<Term> owner, List<Long> load, List<HotKey> hotKeys, long bytes, List<Copy> copies) {
+    /** A key with much load, and the narrowest range that it can have. */
+    public record HotKey(Slice slice, long load) {}
     /** A worker that has the state of a part of the range, without owning it. */
     public record Copy(Slice slice, Term holder) {}
 
-    /** A range of which only its owner has the state. */
+    /** A range with no hot key, of which only its owner has the state. */
     public Holding(Range range, Optional<Term> owner, List<Long> load, long bytes) {
-        this(range, owner, load, bytes, List.of());
+        this(range, owner, load, List.of(), bytes, List.of());
+    }
+
+    /** With that of its hot keys. */
+    public long totalLoad() {
+        return load.stream().mapToLong(Long::longValue).sum() + hotKeys.stream().mapToLong(HotKey::load).sum();
     }
 
     Holding renumbered(Range same) {
-        return new Holding(same, owner, load, bytes, copies);
+        return new Holding(same, owner, load, hotKeys, bytes, copies);
     }
 }

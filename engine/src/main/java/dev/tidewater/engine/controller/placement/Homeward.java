@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.placement;
 
+import java.util.function.UnaryOperator;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -35,26 +36,24 @@ final class Homeward {
         this.current = sentTo(_ -> Set.of());
     }
 
-    List<Placement> plan() {
+    /** @param planFrom makes a plan that starts from a layout */
+ List<Placement> plan(UnaryOperator<List<Placement>> planFrom) {
         Set<Term> idle = new HashSet<>(workers);
         current.forEach(placement -> idle.remove(placement.owner()));
         List<Placement> goingOn = sentTo(owner -> all.contains(owner) ? idle : all);
         List<Placement> atHome = sentTo(_ -> all);
         if (atHome.equals(goingOn)) {
-            return planFrom(atHome);
+            return planFrom.apply(atHome);
         }
         Profile size = Weights.ofSize(holdings);
         return Stream.of(goingOn, atHome)
-                .map(this::planFrom)
+                .map(planFrom)
                 .min(Comparator.comparingDouble(plan ->
                         Transfer.moved(atHome, plan, size) + HANDOVER_COST * Transfer.moved(current, plan, size)))
                 .orElseThrow();
     }
 
-    private List<Placement> planFrom(List<Placement> start) {
-        PlanSearch search = new PlanSearch(holdings, workers, start);
-        return start.equals(current) ? search.plan() : search.evenOut();
-    }
+    
 
     /** @param homes gives, for an owner, the workers to which its keys go if they have a copy */
     private List<Placement> sentTo(Function<Term, Set<Term>> homes) {

@@ -14,7 +14,12 @@ record LoadBounds(double floor, double aim, double ceiling) {
         return new LoadBounds(0.6 * share, share, 1.127 * share);
     }
 
-    /** Narrower still, so that more workers share the recovery. */
+    /** For a job that is behind. A worker clears its backlog only with the time that it has to spare, so a few percent matter. */
+    static LoadBounds tight(double share) {
+        return new LoadBounds(0.96 * share, share, 1.02 * share);
+    }
+
+    /** Narrower than usual, so that more workers share the recovery. */
     static LoadBounds ofFailover(double share) {
         return new LoadBounds(0.78 * share, share, 1.05 * share);
     }

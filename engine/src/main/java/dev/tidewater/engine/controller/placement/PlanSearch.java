@@ -19,7 +19,9 @@ final class PlanSearch {
     /** Ranges for each partition, which bounds how many times over the input is read. */
     private static final double MOST_READS = 1.5;
 
-    private static final Comparator<Attempt> BEST_FIRST = Comparator.comparingLong(Attempt::strain)
+    private static final double MOST_LOAD_WHEN_LEVEL = 1.03;
+
+ private static final Comparator<Attempt> BEST_FIRST = Comparator.comparingLong(Attempt::strain)
             .thenComparingDouble(Attempt::movedTooMuch)
             .thenComparingInt(attempt -> attempt.layout().size());
 
@@ -58,6 +60,12 @@ final class PlanSearch {
     /** Moves nothing merely to have the input read less often. */
     List<Placement> evenOut() {
         return bestInPlace().layout();
+    }
+
+    /** Gives up the other two limits for evenness. */
+    List<Placement> level() {
+        LoadBounds band = LoadBounds.tight(load.total() / workers.size());
+        return new Balancing(load, size, workers, band, MOST_LOAD_WHEN_LEVEL).run(current, 0);
     }
 
     List<Placement> plan() {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.placement;
 
+import java.util.function.Function;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -20,10 +21,22 @@ public final class Planner {
 
     /** For start, grow, shrink, drain and rebalance. Ranges with no owner, or an owner not in {@code workers}, must move. */
     public static List<Placement> balance(List<Holding> holdings, List<Term> workers) {
+        return plan(holdings, workers, PlanSearch::plan, PlanSearch::evenOut);
+    }
+
+    /** The same for a job that is behind: as even as can be, however much that moves and cuts. */
+    public static List<Placement> level(List<Holding> holdings, List<Term> workers) {
+        return plan(holdings, workers, PlanSearch::level, PlanSearch::level);
+    }
+
+    private static List<Placement> plan(List<Holding> holdings, List<Term> workers, Function<PlanSearch, List<Placement>> fromCurrent, Function<PlanSearch, List<Placement>> fromHomes) {
         requireWorkers(workers);
         List<Holding> sorted = sorted(holdings);
         List<Placement> current = placements(sorted);
-        return keepUntouched(current, new Homeward(sorted, workers).plan());
+        List<Placement> joined = Ranges.joinNeighbours(current);
+        List<Placement> planned = new Homeward(sorted, workers)
+                .plan(start -> (start.equals(joined) ? fromCurrent : fromHomes).apply(new PlanSearch(sorted, workers, start)));
+        return HotKeyRanges.cutOut(sorted, workers.size(), keepUntouched(current, planned));
     }
 
     /** For failover: moves only the ranges that must move, cutting them if they are too few to spread evenly. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.placement;
 
+import java.util.function.Function;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.StageIds;
@@ -28,20 +29,29 @@ public final class StageBalancer {
      * @param holdings sorted by range
      */
     public static List<Placement> balance(List<Holding> holdings, List<Term> workers, PartitionIds ids) {
+        return plan(holdings, workers, ids, some -> Planner.balance(some, workers));
+    }
+
+    /** As {@link Planner#level}. */
+    public static List<Placement> level(List<Holding> holdings, List<Term> workers, PartitionIds ids) {
+        return plan(holdings, workers, ids, some -> Planner.level(some, workers));
+    }
+
+    private static List<Placement> plan(List<Holding> holdings, List<Term> workers, PartitionIds ids, Function<List<Holding>, List<Placement>> planner) {
         if (ids.stages().size() > 1 && ids.stages().stream().allMatch(stage -> stage.partitions() >= workers.size())) {
-            List<Placement> layout = stageByStage(holdings, workers, ids);
+            List<Placement> layout = stageByStage(holdings, ids, planner);
             Profile load = Weights.ofLoad(holdings, Weights.ofSize(holdings), workers.size());
             if (Shares.of(layout, workers, load).beyond(0, MAX_SHARE) == 0) {
                 return layout;
             }
         }
-        return new Interleaving(ids).plan(holdings, all -> Planner.balance(all, workers));
+        return new Interleaving(ids).plan(holdings, planner);
     }
 
-    private static List<Placement> stageByStage(List<Holding> holdings, List<Term> workers, PartitionIds ids) {
+    private static List<Placement> stageByStage(List<Holding> holdings, PartitionIds ids, Function<List<Holding>, List<Placement>> planner) {
         List<Placement> layout = new ArrayList<>();
         for (StageIds stage : ids.stages()) {
-            for (Placement placement : Planner.balance(stageOf(holdings, stage), workers)) {
+            for (Placement placement : planner.apply(stageOf(holdings, stage))) {
                 layout.add(new Placement(renumber(placement.range(), stage::idOf), placement.owner()));
             }
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.placement;
 
+import java.util.Comparator;
 import dev.tidewater.engine.controller.placement.Profile.Segment;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.LoadBuckets;
@@ -52,7 +53,7 @@ final class Weights {
         double totalRate = 0;
         double measuredSize = 0;
         for (Holding holding : holdings) {
-            totalRate += rate(holding);
+            totalRate += (double) holding.totalLoad();
             measuredSize += holding.load().isEmpty() ? 0 : size.weight(holding.range());
         }
         double ratePerByte = measuredSize == 0 ? 0 : totalRate / measuredSize;
@@ -74,6 +75,34 @@ final class Weights {
     }
 
     private static void addSegments(Holding holding, double rate, double padding, List<Segment> segments) {
+        List<Segment> own = new ArrayList<>();
+        addBuckets(holding, rate, padding, own);
+        for (Holding.HotKey key : holding.hotKeys()) {
+            own = withSpike(own, new Range(holding.range().partition(), key.slice()), (double) key.load());
+        }
+        segments.addAll(own);
+    }
+
+    /** The spike takes in the weight that lay there before. */
+    private static List<Segment> withSpike(List<Segment> segments, Range spike, double load) {
+        List<Segment> result = new ArrayList<>();
+        double weight = load;
+        for (Segment segment : segments) {
+            if (!segment.range().overlaps(spike)) {
+                result.add(segment);
+                continue;
+            }
+            double perHash = segment.weight() / segment.range().slice().width();
+            weight += perHash * segment.range().slice().intersect(spike.slice()).width();
+            Ranges.without(segment.range(), spike)
+                    .forEach(rest -> result.add(new Segment(rest, perHash * rest.slice().width(), segment.spike())));
+        }
+        result.add(new Segment(spike, weight, true));
+        result.sort(Comparator.comparing(Segment::range));
+        return result;
+    }
+
+    private static void addBuckets(Holding holding, double rate, double padding, List<Segment> segments) {
         double measured = rate(holding);
         if (isFlat(holding.load(), measured)) {
             segments.add(new Segment(

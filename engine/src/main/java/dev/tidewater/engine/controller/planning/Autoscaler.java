@@ -30,9 +30,6 @@ import java.util.stream.Stream;
 final class Autoscaler {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** With more than this many seconds of input waiting everywhere, rates show how fast workers are and not where load is. */
-    private static final int SECONDS_OF_A_BACKLOG = 2;
-
     /** If more of the workers than this cannot commit, the trouble is not one partition's. */
     private static final double SHARE_OF_A_BROKER = 0.1;
 
@@ -40,6 +37,7 @@ final class Autoscaler {
     private final ControlState state;
     private final HeartbeatTracker roster;
     private final Plans plans;
+ private final Loads loads;
     private final Candidates candidates;
     private final Scaling scaling;
     private final Arrivals arrivals = new Arrivals();
@@ -49,7 +47,8 @@ final class Autoscaler {
     /** When, by its own clock, this leader first saw that the job's last sizing lies ahead. */
     private long doubtedSinceMillis = Long.MAX_VALUE;
 
-    Autoscaler(LeaderContext context, HeartbeatTracker roster, Plans plans, Scaling scaling) {
+    Autoscaler(LeaderContext context, HeartbeatTracker roster, Plans plans, Loads loads, Scaling scaling) {
+ this.loads = loads;
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -84,7 +83,7 @@ final class Autoscaler {
 
     private void tick() {
         context.ports().loop().schedule(INTERVAL, this::tick);
-        Map<Term, Long> rates = observe();
+        observe();
         if (state.stop().filter(stop -> stop.stages() > 0).isPresent()) {
             // Its input goes on arriving, but it will process none of it.
             return;
@@ -101,33 +100,32 @@ final class Autoscaler {
         if (candidates.active().stream().anyMatch(this::cannotCommit)) {
             return;
         }
-        rates.keySet().removeIf(this::waitsForKafka);
-        long total = rates.values().stream().mapToLong(Long::longValue).sum();
-        boolean telling = isSettled() && arrivals.backlog() <= SECONDS_OF_A_BACKLOG * total;
-        if (scaling.spreadHotRanges() && telling && hotSpots.isDue(context.nanos(), rates)) {
+        if (scaling.spreadHotRanges() && isSpreadDue()) {
             plans.enactWhenIntroduced(() -> Optional.of(candidates.staying())
                     .filter(workers -> !workers.isEmpty() && workers.equals(candidates.active()))
-                    .map(workers -> plans.proposer().balance("spread hot ranges", candidates.wanted(), workers))
+                    .map(_ -> plans.proposer().rebalance("spread hot ranges"))
                     .filter(plans::movesAnything));
         }
     }
 
-    private Map<Term, Long> observe() {
-        Map<Term, Long> rates = new TreeMap<>();
-        List<RangeStatus> ranges = new ArrayList<>();
-        for (Term term : candidates.active()) {
-            List<RangeStatus> own = state.tenuresOf(term)
-                    .filter(EpochState::isCurrent)
-                    .flatMap(tenure -> roster.statusOf(tenure).stream())
-                    .toList();
-            rates.put(term, own.stream().mapToLong(RangeStatus::eventsPerSecond).sum());
-            ranges.addAll(own);
-        }
+    private boolean isSpreadDue() {
+        Map<Term, Long> rates = loads.of(candidates.active());
+        rates.keySet().removeIf(this::waitsForKafka);
+        boolean isSettled = isSettled();
+        return loads.overloads().isRescueDue(context.nanos(), isSettled, rates, loads.isAnyOverloadedByOneKey())
+                || (isSettled && hotSpots.isDue(context.nanos(), rates));
+    }
+
+    private void observe() {
+        List<RangeStatus> ranges = candidates.active().stream()
+                .flatMap(state::tenuresOf)
+                .filter(EpochState::isCurrent)
+                .flatMap(tenure -> roster.statusOf(tenure).stream())
+                .toList();
         arrivals.follow(
                 state.layout().inputs().stream().map(JobTopology.Input::state).toList());
         arrivals.observe(ranges);
         load.ifPresent(policy -> policy.observe(context.nanos(), arrivals.arrived(), arrivals.backlog()));
-        return rates;
     }
 
     /**

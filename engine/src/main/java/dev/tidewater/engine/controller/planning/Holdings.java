@@ -1,5 +1,8 @@
 package dev.tidewater.engine.controller.planning;
 
+import java.util.LinkedHashMap;
+import dev.tidewater.engine.keyspace.Range;
+import java.util.function.Function;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -23,22 +26,29 @@ import java.util.Optional;
 final class Holdings {
     private final ControlState state;
     private final HeartbeatTracker roster;
+    private final Loads loads;
     private final Copies copies;
-    private final Map<Epoch, Holding> known = new HashMap<>();
+    private final Map<Epoch, Long> knownBytes = new HashMap<>();
 
-    Holdings(ControlState state, HeartbeatTracker roster) {
+    Holdings(ControlState state, HeartbeatTracker roster, Loads loads) {
         this.state = state;
         this.roster = roster;
+        this.loads = loads;
         this.copies = new Copies(state, roster);
     }
 
+    /** With the load that they have had for minutes, so that a passing burst skews no plan. */
     List<Holding> current() {
-        known.keySet().removeIf(epoch -> !state.isCurrent(epoch));
-        return state.tenures().stream()
-                .filter(EpochState::isCurrent)
-                .map(this::holdingOf)
-                .sorted(Comparator.comparing(Holding::range))
-                .toList();
+        return current(loads.history()::lasting);
+    }
+
+    /** With the load of the last seconds, for a plan that is made because of that. */
+    List<Holding> withRecentLoad() {
+        return current(loads.history()::recent);
+    }
+
+    boolean isOverloaded() {
+        return loads.isOverloaded();
     }
 
     /** Whether it is so already, and needs no new epoch. */
@@ -53,7 +63,7 @@ final class Holdings {
     long bytesOf(EpochState tenure, Slice slice) {
         Slice whole = tenure.range().slice();
         return (long)
-                ((double) holdingOf(tenure).bytes() * whole.intersect(slice).width() / whole.width());
+                ((double) bytesOf(tenure) * whole.intersect(slice).width() / whole.width());
     }
 
     /** Of all keys. Unlike bytes, which rise and fall with snapshots and merges, this can be held against the minimum. */
@@ -68,53 +78,51 @@ final class Holdings {
         return (double) hashes / Keys.HASH_LIMIT / state.layout().inputPartitions();
     }
 
-    /** Estimates a new epoch from those that it is about to succeed, and returns the bytes that change worker. */
+    /** Estimates a new epoch's size from those that it is about to succeed, and returns the bytes that change worker. */
     long expect(ControlEvent.Move move) {
-        Slice slice = move.range().slice();
-        long[] load = new long[LoadBuckets.COUNT];
         long bytes = 0;
         long movedBytes = 0;
         for (EpochState tenure : state.currentIn(move.range()).toList()) {
-            Holding earlier = holdingOf(tenure);
-            Slice from = earlier.range().slice();
-            long share = bytesOf(tenure, slice);
+            long share = bytesOf(tenure, move.range().slice());
             bytes += share;
             movedBytes += tenure.owner().equals(move.owner()) ? 0 : share;
-            for (int bucket = 0; bucket < earlier.load().size(); bucket++) {
-                int middle = from.from() + (int) ((2L * bucket + 1) * from.width() / (2 * LoadBuckets.COUNT));
-                if (slice.contains(middle)) {
-                    load[LoadBuckets.of(slice, middle)] += earlier.load().get(bucket);
-                }
-            }
         }
-        boolean measured = Arrays.stream(load).anyMatch(rate -> rate > 0);
-        known.put(
-                move.epoch(),
-                new Holding(
-                        move.range(),
-                        Optional.empty(),
-                        measured ? Arrays.stream(load).boxed().toList() : List.of(),
-                        bytes));
+        knownBytes.put(move.epoch(), bytes);
         return movedBytes;
     }
 
-    private Holding holdingOf(EpochState tenure) {
-        Optional<Term> owner = Optional.of(tenure.owner()).filter(roster::isAlive);
-        Optional<RangeStatus> reported =
-                roster.statusOf(tenure).filter(status -> status.load().size() == LoadBuckets.COUNT);
-        if (reported.isPresent()) {
-            known.put(
-                    tenure.epoch(),
-                    new Holding(
-                            tenure.range(),
-                            owner,
-                            reported.get().load(),
-                            reported.get().bytes()));
-        }
-        Holding last = known.get(tenure.epoch());
-        if (last != null) {
-            return new Holding(tenure.range(), owner, last.load(), last.bytes(), copies.of(tenure));
-        }
-        return new Holding(tenure.range(), owner, List.of(), tenure.closingBytes(), copies.of(tenure));
+    private List<Holding> current(Function<Range, Optional<RangeLoad>> loadOf) {
+        knownBytes.keySet().removeIf(epoch -> !state.isCurrent(epoch));
+        return state.tenures().stream()
+                .filter(EpochState::isCurrent)
+                .map(tenure -> holdingOf(tenure, loadOf.apply(tenure.range())))
+                .sorted(Comparator.comparing(Holding::range))
+                .toList();
+    }
+
+    private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load) {
+        return new Holding(
+                tenure.range(),
+                Optional.of(tenure.owner()).filter(roster::isAlive),
+                load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
+                load.map(known -> hotKeysOf(tenure.range().partition(), known)).orElse(List.of()),
+                bytesOf(tenure),
+                copies.of(tenure));
+    }
+
+    private List<Holding.HotKey> hotKeysOf(int partition, RangeLoad load) {
+        Map<Slice, Double> bySlice = new LinkedHashMap<>();
+        load.hotKeys().forEach((hash, calls) -> bySlice.merge(loads.narrowestAround(partition, hash), calls, Double::sum));
+        return bySlice.entrySet().stream()
+                .map(key -> new Holding.HotKey(key.getKey(), Math.round(key.getValue() * loads.scale())))
+                .toList();
+    }
+
+    private long bytesOf(EpochState tenure) {
+        roster.statusOf(tenure)
+                .filter(status -> !status.load().isEmpty())
+                .ifPresent(status -> knownBytes.put(tenure.epoch(), status.bytes()));
+        Long known = knownBytes.get(tenure.epoch());
+        return known != null ? known : tenure.closingBytes();
     }
 }

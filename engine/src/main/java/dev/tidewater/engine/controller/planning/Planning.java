@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 
 /** Wires the three causes of a plan to {@link Plans}, and is all that the rest of the leader sees of them. */
 public final class Planning {
-    private final Plans plans;
+    private final Loads loads;
+ private final Plans plans;
     private final CommandQueue orders;
     private final JoinsAndLeaves joinsAndLeaves;
     private final Autoscaler autopilot;
@@ -36,16 +37,18 @@ public final class Planning {
             Scaling scaling,
             BiConsumer<Member, String> fence) {
         ConnectionWarmup introductions = new ConnectionWarmup(context, roster);
-        this.plans = new Plans(context, roster, introductions, scaling.useAllWorkers());
+        this.loads = new Loads(context, roster);
+ this.plans = new Plans(context, roster, loads, introductions, scaling.useAllWorkers());
         this.state = context.state();
         this.orders = new CommandQueue(plans, introductions);
         this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, scaling.useAllWorkers(), fence);
-        this.autopilot = new Autoscaler(context, roster, plans, scaling);
+        this.autopilot = new Autoscaler(context, roster, plans, loads, scaling);
     }
 
     /** Sets the scaling policies going. */
     public void start() {
-        autopilot.start();
+        loads.start();
+ autopilot.start();
     }
 
     /** Plans for the workers that have failed, stopped or joined. */

@@ -44,12 +44,12 @@ final class Plans {
     private boolean hurried = true;
     private boolean introducing;
 
-    Plans(LeaderContext context, HeartbeatTracker roster, ConnectionWarmup introductions, boolean useAllWorkers) {
+    Plans(LeaderContext context, HeartbeatTracker roster, Loads loads, ConnectionWarmup introductions, boolean useAllWorkers) {
         this.context = context;
         this.state = context.state();
         this.candidates = new Candidates(state, roster);
         this.introductions = introductions;
-        this.holdings = new Holdings(state, roster);
+        this.holdings = new Holdings(state, roster, loads);
         this.sharedFailover = new SharedFailover(context, roster, holdings);
         this.proposer = new Proposer(state, roster, candidates, holdings, useAllWorkers, context.job());
         this.lastOrder = state.plan().order();

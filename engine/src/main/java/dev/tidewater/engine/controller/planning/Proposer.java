@@ -1,5 +1,7 @@
 package dev.tidewater.engine.controller.planning;
 
+import dev.tidewater.engine.keyspace.PartitionIds;
+import java.util.function.Supplier;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.Member;
@@ -64,7 +66,7 @@ final class Proposer {
             case Command.Drain(String worker) -> drain(worker);
             case Command.Split(Optional<String> range) -> split(range);
             case Command.Merge(Optional<Long> partition) -> merge(partition);
-            case Command.Rebalance _ -> balance("rebalance", candidates.wanted(), candidates.active());
+            case Command.Rebalance _ -> rebalance("rebalance");
         };
     }
 
@@ -91,7 +93,13 @@ final class Proposer {
     }
 
     Proposal.Change balance(String reason, int wanted, List<Term> workers) {
-        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers));
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, holdings::current));
+    }
+
+    /** Evens out the load that the active workers have just now. */
+    Proposal.Change rebalance(String reason) {
+        List<Term> workers = candidates.active();
+        return new Proposal.Change(reason, candidates.wanted(), workers, List.of(), layoutFor(workers, holdings::withRecentLoad));
     }
 
     /** Moves the cuts that an earlier build made within the key groups of a join's stage, once every range has an owner. */
@@ -132,7 +140,7 @@ final class Proposer {
 
     /** An order for the present size moves nothing, so it is safe to repeat. */
     private List<Placement> layoutOfRescale(List<Term> workers) {
-        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers);
+        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers, holdings::current);
     }
 
     private Optional<Member> findAlive(String id) {
@@ -174,11 +182,10 @@ final class Proposer {
     }
 
     private Proposal split(Optional<String> name) {
-        List<Holding> current = holdings.current();
+        List<Holding> current = holdings.withRecentLoad();
         Optional<Holding> chosen = current.stream()
                 .filter(holding -> name.map(holding.range().toString()::equals).orElse(true))
-                .max(Comparator.comparingLong(holding ->
-                        holding.load().stream().mapToLong(Long::longValue).sum()));
+                .max(Comparator.comparingLong(Holding::totalLoad));
         if (chosen.isEmpty()) {
             return new Proposal.Impossible("no range is called " + name.orElse("") + "; the status lists them");
         }
@@ -207,16 +214,19 @@ final class Proposer {
                 layout);
     }
 
-    private List<Placement> layoutFor(List<Term> workers) {
+    private List<Placement> layoutFor(List<Term> workers, Supplier<List<Holding>> unlessOverloaded) {
         if (forecast != null
                 && forecast.afterPlan() == state.plan().number()
                 && forecast.workers().equals(workers)) {
             return forecast.layout();
         }
-        return workers.isEmpty()
-                ? List.of()
-                : grained(StageBalancer.balance(
-                        holdings.current(), workers, state.layout().ids()));
+        if (workers.isEmpty()) {
+            return List.of();
+        }
+        PartitionIds ids = state.layout().ids();
+        return grained(holdings.isOverloaded()
+                ? StageBalancer.level(holdings.withRecentLoad(), workers, ids)
+                : StageBalancer.balance(unlessOverloaded.get(), workers, ids));
     }
 
     private List<Placement> grained(List<Placement> layout) {

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
+import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.journal.JournalRecord;
@@ -116,7 +118,7 @@ public final class RangeProcessor {
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
-        this.load = new LoadMeter(start.range().slice(), loop.nanos());
+        this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.verdicts = new Verdicts(workshop, partition);
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -151,7 +153,8 @@ public final class RangeProcessor {
         if (progress != null) {
             workshop.stages().joins().beginTurn(progress);
         }
-        boolean more = applyEvents(deadlineNanos);
+        load.beginTurn();
+ boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
             window.forgetLastEvent();
         }
@@ -164,7 +167,9 @@ public final class RangeProcessor {
                 || unsealedFutureRecord().isPresent()) {
             workshop.committer().commitSoon();
         }
-        return window.runAhead(deadlineNanos) || more;
+        more |= window.runAhead(deadlineNanos);
+ load.endTurn();
+ return more;
     }
 
     /** Whether the step's time was up before it could do anything, when it was last asked to process. */
@@ -178,7 +183,7 @@ public final class RangeProcessor {
 
     void tick() {
         state.tick();
-        load.tick(loop.nanos());
+        load.tick(loop.nanos(), position(), PreloadOffsets.contains(position()) ? RangeStatus.UNKNOWN : input.reportedLag(position()));
         if (join != null && !stopped && join.tick(Objects.requireNonNull(timers).peek(), loop.nanos())) {
             workshop.stages().joins().wantProgress();
         }
@@ -291,7 +296,11 @@ public final class RangeProcessor {
         return input.ageNanos(counted.offset(), nowNanos);
     }
 
-    RangeStatus status() {
+    public Optional<Demand> demand() {
+ return load.demand(sealed.epoch());
+}
+
+ RangeStatus status() {
         Optional<LoopingCall> looping = window.looping();
         return new RangeStatus(
                 sealed.range(),

@@ -1,0 +1,83 @@
+package dev.tidewater.engine.controller.autoscale;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Demand;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Finds the workers that are behind and will not soon catch up, and says when a plan could rescue them. Unlike a {@linkplain HotSpots hot
+ * spot}, this is acted on within seconds, since events are waiting. Each plan that does not end it makes the next wait four times as long.
+ */
+public final class Overloads {
+    /** Of the worker's own work. */
+    private static final double SECONDS_OF_A_BACKLOG = 2;
+
+    /** A backlog that will be gone by then is gone before a move could help. */
+    private static final double SECONDS_TO_CATCH_UP = 15;
+
+    private static final long LASTING_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final long FIRST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long LONGEST_WAIT_NANOS = Duration.ofHours(1).toNanos();
+
+    /** A move hides an overload until it has landed, so it is over only when a settled job has had none for this long. */
+    private static final long CALM_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private static final double UNEVEN_SHARE = 1.15;
+
+    private final Map<Term, Long> behindSinceNanos = new HashMap<>();
+    private final Set<Term> overloaded = new TreeSet<>();
+    private long waitNanos;
+    private long rescuedNanos;
+    private long troubledNanos;
+
+    /** @param demands of those of each worker's ranges that a plan could help */
+    public void observe(long nowNanos, Map<Term, List<Demand>> demands) {
+        behindSinceNanos.keySet().removeIf(worker -> !isBehind(demands.getOrDefault(worker, List.of())));
+        overloaded.clear();
+        demands.forEach((worker, own) -> {
+            if (isBehind(own) && nowNanos - behindSinceNanos.computeIfAbsent(worker, _ -> nowNanos) >= LASTING_NANOS) {
+                overloaded.add(worker);
+            }
+        });
+    }
+
+    public Set<Term> workers() {
+        return overloaded;
+    }
+
+    /**
+     * Whether to plan now.
+     *
+     * @param loads of every active worker
+     * @param byOneKey whether a hot key is the cause, so that cutting it out helps even if no worker has room
+     */
+    public boolean isRescueDue(long nowNanos, boolean isSettled, Map<Term, Long> loads, boolean byOneKey) {
+        if (!isSettled || !overloaded.isEmpty()) {
+            troubledNanos = nowNanos;
+        } else if (nowNanos - troubledNanos >= CALM_NANOS) {
+            waitNanos = 0;
+        }
+        double mean = loads.values().stream().mapToLong(Long::longValue).average().orElse(0);
+        boolean wouldHelp = overloaded.stream()
+                .filter(loads::containsKey)
+                .anyMatch(worker -> byOneKey || loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean);
+        if (!isSettled || !wouldHelp || (waitNanos > 0 && nowNanos - rescuedNanos < waitNanos)) {
+            return false;
+        }
+        rescuedNanos = nowNanos;
+        waitNanos = Math.clamp(4 * waitNanos, FIRST_WAIT_NANOS, LONGEST_WAIT_NANOS);
+        return true;
+    }
+
+    private static boolean isBehind(List<Demand> demands) {
+        double made = demands.stream().mapToLong(Demand::allCallsPerMinute).sum() / 60.0;
+        double arriving = demands.stream().mapToLong(Demand::arrivalsPerMinute).sum() / 60.0;
+        long backlog = demands.stream().mapToLong(Demand::backlog).sum();
+        return backlog > SECONDS_OF_A_BACKLOG * made && backlog > SECONDS_TO_CATCH_UP * (made - arriving);
+    }
+}
