@@ -160,6 +160,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void allowZstd() {
+            outer.log().allowZstd();
+        }
+
+        @Override
         public Optional<String> throttling() {
             return outer.log().throttling();
         }

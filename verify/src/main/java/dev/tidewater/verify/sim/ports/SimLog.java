@@ -110,6 +110,9 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void allowZstd() {}
+
+    @Override
     public Optional<String> throttling() {
         return pace.throttling();
     }
