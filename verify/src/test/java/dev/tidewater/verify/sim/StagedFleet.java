@@ -51,11 +51,13 @@ abstract class StagedFleet {
     /** Every key gets an event in each round. */
     long roundNanos = 100 * MILLIS;
 
-    private final Map<String, Deque<Long>> unansweredNanos = new TreeMap<>();
+    /** How long each event keeps its worker busy. */
+ long eventNanos;
+
+ private final Map<String, Deque<Long>> unansweredNanos = new TreeMap<>();
     private final Map<String, Long> counts = new HashMap<>();
     private long longestWaitNanos;
     private int hotEventsPerRound;
-    private long hotKeyBusyUntilNanos;
     private boolean sending;
 
     StagedFleet(int partitions, Settings settings) {
@@ -102,7 +104,11 @@ abstract class StagedFleet {
         return longest / MILLIS;
     }
 
-    /** Ends the load. */
+    long unanswered() {
+ return unansweredNanos.values().stream().mapToLong(Deque::size).sum();
+}
+
+ /** Ends the load. */
     void assertEveryEventIsAnswered() {
         sending = false;
         world.timeline().runUntil(() -> unansweredNanos.values().stream().allMatch(Deque::isEmpty), 60 * SECONDS);
@@ -160,13 +166,12 @@ abstract class StagedFleet {
                 .keeping(COUNT)
                 .writing(COUNTS)
                 .process((key, _, context) -> {
-                    if (hotEventsPerRound > 0 && key.equals(HOT_KEY)) {
-                        long now = world.timeline().now();
-                        hotKeyBusyUntilNanos = Math.max(hotKeyBusyUntilNanos, now) + MILLIS / 2;
-                        cluster.workers().stream()
+                    long nanos = hotEventsPerRound > 0 && key.equals(HOT_KEY) ? MILLIS / 2 : eventNanos;
+ if (nanos > 0) {
+                                                cluster.workers().stream()
                                 .filter(machine ->
                                         machine.host().equals(world.timeline().speaker()))
-                                .forEach(machine -> machine.loop().occupy(hotKeyBusyUntilNanos - now));
+                                .forEach(machine -> machine.loop().spend(nanos));
                     }
                     long count = context.state(COUNT).orElse(0L) + 1;
                     context.state(COUNT).set(count);

@@ -130,6 +130,14 @@ final class Fleet {
         return adopt(Planner.balance(holdings(), workers));
     }
 
+    /** Grows as a job that is behind does. */
+    Fleet levelOn(int count) {
+        while (workers.size() < count) {
+            workers.add(new Term(nextTerm++));
+        }
+        return adopt(Planner.level(holdings(), workers));
+    }
+
     /** Takes on a plan, which must tile every partition in order and use only the workers. */
     Fleet adopt(List<Placement> plan) {
         Set<Term> allowed = new HashSet<>(workers);

@@ -44,6 +44,7 @@ public final class SimLoop implements Loop {
     private final Queue<Runnable> heldBeside = new ArrayDeque<>();
     private final double oddsOfPinning;
     private long clockNanos;
+ private long spentUntilNanos = Long.MIN_VALUE;
     private long wallSkewMillis;
     private int pauses;
     private int longCalls;
@@ -64,8 +65,8 @@ public final class SimLoop implements Loop {
 
     @Override
     public long nanos() {
-        long now = steadyNanos();
-        clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
+        long now = Math.max(steadyNanos(), spentUntilNanos);
+ clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
         return nanosOrigin + clockNanos;
     }
 
@@ -147,6 +148,12 @@ public final class SimLoop implements Loop {
             longCalls--;
             runHeld();
         });
+    }
+
+    /** Like {@link #occupy}, but calls in one turn add up, and the engine's clock shows that the time has passed. */
+    public void spend(long nanos) {
+        spentUntilNanos = Math.max(spentUntilNanos, steadyNanos()) + nanos;
+        occupy(spentUntilNanos - steadyNanos());
     }
 
     /** Returns what wakes the process. */
