@@ -18,10 +18,10 @@ public final class KeyGroups {
 
     /** The group that a hash is in. */
     public static Slice sliceOf(int hash) {
- return new Slice(of(hash) * WIDTH, (of(hash) + 1) * WIDTH);
-}
+        return new Slice(of(hash) * WIDTH, (of(hash) + 1) * WIDTH);
+    }
 
- public static int nearestBound(int hash) {
+    public static int nearestBound(int hash) {
         return (hash + WIDTH / 2) / WIDTH * WIDTH;
     }
 

@@ -23,16 +23,22 @@ public record Demand(
         @Field(6) long backlog) {
 
     /** A key that takes a large part of its range's time. */
-    public record HotKey(@Field(1) int hash, @Field(2) long callsPerMinute, @Field(3) long nanosPerCall) {}
+    public record HotKey(
+            @Field(1) int hash,
+            @Field(2) long callsPerMinute,
+            @Field(3) long nanosPerCall) {}
 
     /** With the hot keys'. */
     public long allCallsPerMinute() {
-        return otherCallsPerMinute() + hotKeys.stream().mapToLong(HotKey::callsPerMinute).sum();
+        return otherCallsPerMinute()
+                + hotKeys.stream().mapToLong(HotKey::callsPerMinute).sum();
     }
 
     /** Of the engine's thread, from 0 to 1. */
     public double shareOfTime() {
-        double hotNanos = hotKeys.stream().mapToDouble(key -> (double) key.callsPerMinute() * key.nanosPerCall()).sum();
+        double hotNanos = hotKeys.stream()
+                .mapToDouble(key -> (double) key.callsPerMinute() * key.nanosPerCall())
+                .sum();
         return ((double) otherCallsPerMinute() * nanosPerCall + hotNanos) / 60e9;
     }
 

@@ -61,5 +61,5 @@ public record Report(
         @Field(150) List<UnreadTime> unreadTimes,
         @Field(250) List<VerdictReport> verdicts,
         @Field(260) List<PendingOutputs> pendingOutputs,
- @Field(321) List<Demand> demands,
+        @Field(321) List<Demand> demands,
         @Field(261) List<String> scatteredOutputs) {}

@@ -1,8 +1,7 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.worker.task.RangeProcessor;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Demand;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
@@ -17,6 +16,7 @@ import dev.tidewater.engine.worker.commit.TermOutputs;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.TroubleLog;
 import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
 import java.time.Duration;
@@ -126,7 +126,9 @@ final class HeartbeatBuilder {
                 outputs.repeats(),
                 released.isEmpty() && stored.isEmpty() && pending.isEmpty() ? List.of() : outputs.lateCopies(),
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
-                ranges.stream().flatMap(RangeTask::verdictReports).toList(), pending, demands(),
+                ranges.stream().flatMap(RangeTask::verdictReports).toList(),
+                pending,
+                demands(),
                 outputs.topicsOutOfScope());
     }
 

@@ -26,7 +26,7 @@ class OverloadTest extends StagedFleet {
         roundNanos = 50 * MILLIS;
         eventNanos = 2 * MILLIS;
         pass(10);
- double busyWorkers = (double) scenario.keys() * eventNanos / roundNanos;
+        double busyWorkers = (double) scenario.keys() * eventNanos / roundNanos;
         double evenNanos = unanswered() * eventNanos / (10 - busyWorkers);
 
         order(new Command.Rescale(10));
@@ -35,13 +35,14 @@ class OverloadTest extends StagedFleet {
             world.timeline().runFor(100 * MILLIS);
         }
 
-assertThat((world.timeline().now() - orderedNanos) / evenNanos).isLessThan(1.2);
+        assertThat((world.timeline().now() - orderedNanos) / evenNanos).isLessThan(1.2);
         assertEveryEventIsAnswered();
     }
 
     @Test
     void aKeyThatNoWorkerCanKeepUpWithSoonHasARangeAndAWorkerToItself() {
-        cluster.operate(new Scaling(false, Optional.empty(), Optional.empty(), true, Duration.ofMinutes(1)), Duration.ZERO);
+        cluster.operate(
+                new Scaling(false, Optional.empty(), Optional.empty(), true, Duration.ofMinutes(1)), Duration.ZERO);
         startUnderLoad(4, 0);
         Runnable calm = overloadOneKey();
         pass(15);
@@ -52,7 +53,9 @@ assertThat((world.timeline().now() - orderedNanos) / evenNanos).isLessThan(1.2);
                 .singleElement()
                 .matches(range -> range.range().slice().width() == 1);
         pass(20);
-        assertThat(status().plan().number()).as("since no other plan would help").isEqualTo(plan);
+        assertThat(status().plan().number())
+                .as("since no other plan would help")
+                .isEqualTo(plan);
         calm.run();
         assertEveryEventIsAnswered();
     }
@@ -70,8 +73,11 @@ assertThat((world.timeline().now() - orderedNanos) / evenNanos).isLessThan(1.2);
         pass(5);
 
         assertThat(status().workers())
-                .extracting(worker -> worker.ranges().stream().mapToDouble(range -> range.range().slice().width()).sum()
-                        / Keys.HASH_LIMIT / PARTITIONS)
+                .extracting(worker -> worker.ranges().stream()
+                                .mapToDouble(range -> range.range().slice().width())
+                                .sum()
+                        / Keys.HASH_LIMIT
+                        / PARTITIONS)
                 .allMatch(share -> share > 0.15);
         assertEveryEventIsAnswered();
     }

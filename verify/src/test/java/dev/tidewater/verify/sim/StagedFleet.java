@@ -52,9 +52,9 @@ abstract class StagedFleet {
     long roundNanos = 100 * MILLIS;
 
     /** How long each event keeps its worker busy. */
- long eventNanos;
+    long eventNanos;
 
- private final Map<String, Deque<Long>> unansweredNanos = new TreeMap<>();
+    private final Map<String, Deque<Long>> unansweredNanos = new TreeMap<>();
     private final Map<String, Long> counts = new HashMap<>();
     private long longestWaitNanos;
     private int hotEventsPerRound;
@@ -105,10 +105,10 @@ abstract class StagedFleet {
     }
 
     long unanswered() {
- return unansweredNanos.values().stream().mapToLong(Deque::size).sum();
-}
+        return unansweredNanos.values().stream().mapToLong(Deque::size).sum();
+    }
 
- /** Ends the load. */
+    /** Ends the load. */
     void assertEveryEventIsAnswered() {
         sending = false;
         world.timeline().runUntil(() -> unansweredNanos.values().stream().allMatch(Deque::isEmpty), 60 * SECONDS);
@@ -167,8 +167,8 @@ abstract class StagedFleet {
                 .writing(COUNTS)
                 .process((key, _, context) -> {
                     long nanos = hotEventsPerRound > 0 && key.equals(HOT_KEY) ? MILLIS / 2 : eventNanos;
- if (nanos > 0) {
-                                                cluster.workers().stream()
+                    if (nanos > 0) {
+                        cluster.workers().stream()
                                 .filter(machine ->
                                         machine.host().equals(world.timeline().speaker()))
                                 .forEach(machine -> machine.loop().spend(nanos));

@@ -62,7 +62,8 @@ public final class Overloads {
         } else if (nowNanos - troubledNanos >= CALM_NANOS) {
             waitNanos = 0;
         }
-        double mean = loads.values().stream().mapToLong(Long::longValue).average().orElse(0);
+        double mean =
+                loads.values().stream().mapToLong(Long::longValue).average().orElse(0);
         boolean wouldHelp = overloaded.stream()
                 .filter(loads::containsKey)
                 .anyMatch(worker -> byOneKey || loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean);

@@ -16,7 +16,8 @@ import java.util.Optional;
  * @param bytes the size of its state
  * @param copies where else its state is, the most complete first
  */
-public record Holding(Range range, Optional<Term> owner, List<Long> load, List<HotKey> hotKeys, long bytes, List<Copy> copies) {
+public record Holding(
+        Range range, Optional<Term> owner, List<Long> load, List<HotKey> hotKeys, long bytes, List<Copy> copies) {
     /** A key with much load, and the narrowest range that it can have. */
     public record HotKey(Slice slice, long load) {}
     /** A worker that has the state of a part of the range, without owning it. */
@@ -29,7 +30,8 @@ public record Holding(Range range, Optional<Term> owner, List<Long> load, List<H
 
     /** With that of its hot keys. */
     public long totalLoad() {
-        return load.stream().mapToLong(Long::longValue).sum() + hotKeys.stream().mapToLong(HotKey::load).sum();
+        return load.stream().mapToLong(Long::longValue).sum()
+                + hotKeys.stream().mapToLong(HotKey::load).sum();
     }
 
     Holding renumbered(Range same) {

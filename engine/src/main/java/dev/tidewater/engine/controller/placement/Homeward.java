@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.placement;
 
-import java.util.function.UnaryOperator;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,7 +37,7 @@ final class Homeward {
     }
 
     /** @param planFrom makes a plan that starts from a layout */
- List<Placement> plan(UnaryOperator<List<Placement>> planFrom) {
+    List<Placement> plan(UnaryOperator<List<Placement>> planFrom) {
         Set<Term> idle = new HashSet<>(workers);
         current.forEach(placement -> idle.remove(placement.owner()));
         List<Placement> goingOn = sentTo(owner -> all.contains(owner) ? idle : all);
@@ -52,8 +52,6 @@ final class Homeward {
                         Transfer.moved(atHome, plan, size) + HANDOVER_COST * Transfer.moved(current, plan, size)))
                 .orElseThrow();
     }
-
-    
 
     /** @param homes gives, for an owner, the workers to which its keys go if they have a copy */
     private List<Placement> sentTo(Function<Term, Set<Term>> homes) {

@@ -23,7 +23,8 @@ final class HotKeyRanges {
         Profile load = Weights.ofLoad(holdings, Weights.ofSize(holdings), workers);
         List<Placement> result = new ArrayList<>(layout);
         holdings.stream()
-                .flatMap(holding -> holding.hotKeys().stream().map(key -> new Range(holding.range().partition(), key.slice())))
+                .flatMap(holding -> holding.hotKeys().stream()
+                        .map(key -> new Range(holding.range().partition(), key.slice())))
                 .filter(key -> load.weight(key) > VERY_HOT_SHARE * load.total() / workers)
                 .forEach(key -> cutOut(key, result));
         result.sort(Comparator.comparing(Placement::range));
@@ -31,9 +32,12 @@ final class HotKeyRanges {
     }
 
     private static void cutOut(Range key, List<Placement> layout) {
-        List<Placement> around = layout.stream().filter(placement -> placement.range().overlaps(key)).toList();
+        List<Placement> around = layout.stream()
+                .filter(placement -> placement.range().overlaps(key))
+                .toList();
         layout.removeAll(around);
         layout.add(new Placement(key, around.getFirst().owner()));
-        around.forEach(placement -> Ranges.without(placement.range(), key).forEach(rest -> layout.add(new Placement(rest, placement.owner()))));
+        around.forEach(placement -> Ranges.without(placement.range(), key)
+                .forEach(rest -> layout.add(new Placement(rest, placement.owner()))));
     }
 }

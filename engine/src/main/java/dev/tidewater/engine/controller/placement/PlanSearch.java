@@ -21,7 +21,7 @@ final class PlanSearch {
 
     private static final double MOST_LOAD_WHEN_LEVEL = 1.03;
 
- private static final Comparator<Attempt> BEST_FIRST = Comparator.comparingLong(Attempt::strain)
+    private static final Comparator<Attempt> BEST_FIRST = Comparator.comparingLong(Attempt::strain)
             .thenComparingDouble(Attempt::movedTooMuch)
             .thenComparingInt(attempt -> attempt.layout().size());
 

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.placement;
 
-import java.util.function.Function;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Plans layouts. The holdings, in any order, must tile every partition. Each function returns the complete new layout,
@@ -29,13 +29,18 @@ public final class Planner {
         return plan(holdings, workers, PlanSearch::level, PlanSearch::level);
     }
 
-    private static List<Placement> plan(List<Holding> holdings, List<Term> workers, Function<PlanSearch, List<Placement>> fromCurrent, Function<PlanSearch, List<Placement>> fromHomes) {
+    private static List<Placement> plan(
+            List<Holding> holdings,
+            List<Term> workers,
+            Function<PlanSearch, List<Placement>> fromCurrent,
+            Function<PlanSearch, List<Placement>> fromHomes) {
         requireWorkers(workers);
         List<Holding> sorted = sorted(holdings);
         List<Placement> current = placements(sorted);
         List<Placement> joined = Ranges.joinNeighbours(current);
         List<Placement> planned = new Homeward(sorted, workers)
-                .plan(start -> (start.equals(joined) ? fromCurrent : fromHomes).apply(new PlanSearch(sorted, workers, start)));
+                .plan(start ->
+                        (start.equals(joined) ? fromCurrent : fromHomes).apply(new PlanSearch(sorted, workers, start)));
         return HotKeyRanges.cutOut(sorted, workers.size(), keepUntouched(current, planned));
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.placement;
 
-import java.util.function.Function;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.StageIds;
@@ -8,6 +7,7 @@ import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -37,7 +37,11 @@ public final class StageBalancer {
         return plan(holdings, workers, ids, some -> Planner.level(some, workers));
     }
 
-    private static List<Placement> plan(List<Holding> holdings, List<Term> workers, PartitionIds ids, Function<List<Holding>, List<Placement>> planner) {
+    private static List<Placement> plan(
+            List<Holding> holdings,
+            List<Term> workers,
+            PartitionIds ids,
+            Function<List<Holding>, List<Placement>> planner) {
         if (ids.stages().size() > 1 && ids.stages().stream().allMatch(stage -> stage.partitions() >= workers.size())) {
             List<Placement> layout = stageByStage(holdings, ids, planner);
             Profile load = Weights.ofLoad(holdings, Weights.ofSize(holdings), workers.size());
@@ -48,7 +52,8 @@ public final class StageBalancer {
         return new Interleaving(ids).plan(holdings, planner);
     }
 
-    private static List<Placement> stageByStage(List<Holding> holdings, PartitionIds ids, Function<List<Holding>, List<Placement>> planner) {
+    private static List<Placement> stageByStage(
+            List<Holding> holdings, PartitionIds ids, Function<List<Holding>, List<Placement>> planner) {
         List<Placement> layout = new ArrayList<>();
         for (StageIds stage : ids.stages()) {
             for (Placement placement : planner.apply(stageOf(holdings, stage))) {

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.placement;
 
-import java.util.Comparator;
 import dev.tidewater.engine.controller.placement.Profile.Segment;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.LoadBuckets;
@@ -8,6 +7,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** Turns the measurements of sorted holdings into profiles, believing only what chance cannot explain. */
@@ -95,7 +95,8 @@ final class Weights {
             double perHash = segment.weight() / segment.range().slice().width();
             weight += perHash * segment.range().slice().intersect(spike.slice()).width();
             Ranges.without(segment.range(), spike)
-                    .forEach(rest -> result.add(new Segment(rest, perHash * rest.slice().width(), segment.spike())));
+                    .forEach(rest ->
+                            result.add(new Segment(rest, perHash * rest.slice().width(), segment.spike())));
         }
         result.add(new Segment(spike, weight, true));
         result.sort(Comparator.comparing(Segment::range));

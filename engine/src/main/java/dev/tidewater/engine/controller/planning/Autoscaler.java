@@ -17,12 +17,10 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -37,7 +35,7 @@ final class Autoscaler {
     private final ControlState state;
     private final HeartbeatTracker roster;
     private final Plans plans;
- private final Loads loads;
+    private final Loads loads;
     private final Candidates candidates;
     private final Scaling scaling;
     private final Arrivals arrivals = new Arrivals();
@@ -48,7 +46,7 @@ final class Autoscaler {
     private long doubtedSinceMillis = Long.MAX_VALUE;
 
     Autoscaler(LeaderContext context, HeartbeatTracker roster, Plans plans, Loads loads, Scaling scaling) {
- this.loads = loads;
+        this.loads = loads;
         this.context = context;
         this.state = context.state();
         this.roster = roster;

@@ -48,12 +48,20 @@ final class CallCosts {
 
     /** Its arrivals, and its backlog as if that were to be cleared in a minute. */
     RangeLoad loadOf(Slice slice, Demand demand, double doubt) {
-        double perCallMade = (demand.arrivalsPerMinute() + demand.backlog()) / 60.0 / Math.max(1, demand.allCallsPerMinute());
-        LongToDoubleFunction weight = nanos ->
-                usualNanos > 0 && nanos > doubt * usualNanos ? perCallMade * nanos / usualNanos : perCallMade;
+        double perCallMade =
+                (demand.arrivalsPerMinute() + demand.backlog()) / 60.0 / Math.max(1, demand.allCallsPerMinute());
+        LongToDoubleFunction weight =
+                nanos -> usualNanos > 0 && nanos > doubt * usualNanos ? perCallMade * nanos / usualNanos : perCallMade;
         SortedMap<Integer, Double> hotKeys = new TreeMap<>();
-        demand.hotKeys().forEach(key -> hotKeys.put(key.hash(), key.callsPerMinute() * weight.applyAsDouble(key.nanosPerCall())));
+        demand.hotKeys()
+                .forEach(key ->
+                        hotKeys.put(key.hash(), key.callsPerMinute() * weight.applyAsDouble(key.nanosPerCall())));
         double ofOthers = weight.applyAsDouble(demand.nanosPerCall());
-        return new RangeLoad(slice, demand.callsPerMinute().stream().mapToDouble(calls -> calls * ofOthers).toArray(), hotKeys);
+        return new RangeLoad(
+                slice,
+                demand.callsPerMinute().stream()
+                        .mapToDouble(calls -> calls * ofOthers)
+                        .toArray(),
+                hotKeys);
     }
 }

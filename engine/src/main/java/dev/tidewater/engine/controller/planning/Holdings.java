@@ -1,8 +1,5 @@
 package dev.tidewater.engine.controller.planning;
 
-import java.util.LinkedHashMap;
-import dev.tidewater.engine.keyspace.Range;
-import java.util.function.Function;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -11,16 +8,15 @@ import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.keyspace.LoadBuckets;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
-import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.protocol.RangeStatus;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The current ranges with their load and size: as reported, or else as last known or as inherited. */
 final class Holdings {
@@ -62,8 +58,7 @@ final class Holdings {
     /** About how much of a current epoch's state lies in a slice. */
     long bytesOf(EpochState tenure, Slice slice) {
         Slice whole = tenure.range().slice();
-        return (long)
-                ((double) bytesOf(tenure) * whole.intersect(slice).width() / whole.width());
+        return (long) ((double) bytesOf(tenure) * whole.intersect(slice).width() / whole.width());
     }
 
     /** Of all keys. Unlike bytes, which rise and fall with snapshots and merges, this can be held against the minimum. */
@@ -112,7 +107,8 @@ final class Holdings {
 
     private List<Holding.HotKey> hotKeysOf(int partition, RangeLoad load) {
         Map<Slice, Double> bySlice = new LinkedHashMap<>();
-        load.hotKeys().forEach((hash, calls) -> bySlice.merge(loads.narrowestAround(partition, hash), calls, Double::sum));
+        load.hotKeys()
+                .forEach((hash, calls) -> bySlice.merge(loads.narrowestAround(partition, hash), calls, Double::sum));
         return bySlice.entrySet().stream()
                 .map(key -> new Holding.HotKey(key.getKey(), Math.round(key.getValue() * loads.scale())))
                 .toList();

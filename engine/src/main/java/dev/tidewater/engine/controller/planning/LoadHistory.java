@@ -29,7 +29,8 @@ final class LoadHistory {
     void record(long nowNanos, Map<Range, Optional<RangeLoad>> measured) {
         Map<Integer, List<RangeLoad>> next = new HashMap<>();
         measured.forEach((range, load) -> load.or(() -> recent(range))
-                .ifPresent(known -> next.computeIfAbsent(range.partition(), _ -> new ArrayList<>()).add(known)));
+                .ifPresent(known -> next.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
+                        .add(known)));
         if (nowNanos - sampledNanos >= BETWEEN_SAMPLES_NANOS) {
             sampledNanos = nowNanos;
             samples.add(latest);
@@ -58,7 +59,8 @@ final class LoadHistory {
         List<RangeLoad> parts = sample.getOrDefault(range.partition(), List.of());
         long covered = 0;
         for (RangeLoad part : parts) {
-            covered += part.slice().overlaps(slice) ? part.slice().intersect(slice).width() : 0;
+            covered +=
+                    part.slice().overlaps(slice) ? part.slice().intersect(slice).width() : 0;
         }
         return covered == slice.width() ? Optional.of(RangeLoad.within(slice, parts)) : Optional.empty();
     }

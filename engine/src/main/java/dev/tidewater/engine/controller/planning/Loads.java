@@ -1,28 +1,28 @@
 package dev.tidewater.engine.controller.planning;
 
-import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.controller.autoscale.Overloads;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.LoadBuckets;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Demand;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Wait;
-import dev.tidewater.engine.keyspace.KeyGroups;
-import dev.tidewater.engine.keyspace.Slice;
-import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.protocol.Demand;
-import dev.tidewater.engine.keyspace.Term;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import dev.tidewater.engine.controller.log.EpochState;
-import dev.tidewater.engine.controller.membership.HeartbeatTracker;
-import dev.tidewater.engine.controller.log.LeaderContext;
 import java.time.Duration;
-import dev.tidewater.engine.controller.autoscale.Overloads;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Reads the workers' reports once a second, for where the load is and who cannot keep up with it. A new leader starts afresh. */
 final class Loads {
@@ -45,21 +45,26 @@ final class Loads {
 
     void start() {
         context.ports().loop().schedule(INTERVAL, this::start);
-        List<EpochState> current = context.state().tenures().stream().filter(EpochState::isCurrent).toList();
+        List<EpochState> current =
+                context.state().tenures().stream().filter(EpochState::isCurrent).toList();
         // A range that is moving, blocked or held back would be no better off on another worker.
         overloads.observe(context.nanos(), demandsByOwner(current.stream().filter(this::lacksOnlyTime)));
         Map<Term, List<Demand>> demands = demandsByOwner(current.stream());
         CallCosts costs = new CallCosts(demands.values());
         usualNanos = costs.usualNanos();
         Map<Term, Double> doubts = new HashMap<>();
-        demands.forEach((owner, own) -> doubts.put(owner, CallCosts.doubtOf(own, overloads.workers().contains(owner))));
+        demands.forEach((owner, own) ->
+                doubts.put(owner, CallCosts.doubtOf(own, overloads.workers().contains(owner))));
         Map<Range, Optional<RangeLoad>> measured = new LinkedHashMap<>();
         for (EpochState tenure : current) {
             // While its state arrives, its calls cost more than they will.
-            double doubt = roster.hasLanded(tenure) ? doubts.getOrDefault(tenure.owner(), 0.0) : Double.POSITIVE_INFINITY;
-            measured.put(tenure.range(), demandOf(tenure)
-                    .map(demand -> costs.loadOf(tenure.range().slice(), demand, doubt))
-                    .or(() -> byCallsMade(tenure)));
+            double doubt =
+                    roster.hasLanded(tenure) ? doubts.getOrDefault(tenure.owner(), 0.0) : Double.POSITIVE_INFINITY;
+            measured.put(
+                    tenure.range(),
+                    demandOf(tenure)
+                            .map(demand -> costs.loadOf(tenure.range().slice(), demand, doubt))
+                            .or(() -> byCallsMade(tenure)));
         }
         history.record(context.nanos(), measured);
     }
@@ -84,7 +89,10 @@ final class Loads {
     /** Each worker's recent load. */
     Map<Term, Long> of(List<Term> workers) {
         Map<Term, Long> loads = new TreeMap<>();
-        workers.forEach(worker -> loads.put(worker, Math.round(scale() * rangesOf(worker).mapToDouble(RangeLoad::total).sum())));
+        workers.forEach(worker -> loads.put(
+                worker,
+                Math.round(
+                        scale() * rangesOf(worker).mapToDouble(RangeLoad::total).sum())));
         return loads;
     }
 
@@ -92,7 +100,9 @@ final class Loads {
     boolean isAnyOverloadedByOneKey() {
         return overloads.workers().stream().anyMatch(worker -> {
             double total = rangesOf(worker).mapToDouble(RangeLoad::total).sum();
-            return rangesOf(worker).flatMap(load -> load.hotKeys().values().stream()).anyMatch(key -> key > total / 2);
+            return rangesOf(worker)
+                    .flatMap(load -> load.hotKeys().values().stream())
+                    .anyMatch(key -> key > total / 2);
         });
     }
 
@@ -104,22 +114,28 @@ final class Loads {
     }
 
     private Stream<RangeLoad> rangesOf(Term worker) {
-        return context.state().tenuresOf(worker).filter(EpochState::isCurrent).flatMap(tenure -> history.recent(tenure.range()).stream());
+        return context.state()
+                .tenuresOf(worker)
+                .filter(EpochState::isCurrent)
+                .flatMap(tenure -> history.recent(tenure.range()).stream());
     }
 
     private boolean lacksOnlyTime(EpochState tenure) {
         Range range = tenure.range();
         return roster.hasLanded(tenure)
-                && !range.slice().equals(narrowestAround(range.partition(), range.slice().from()))
+                && !range.slice()
+                        .equals(narrowestAround(range.partition(), range.slice().from()))
                 && roster.statusOf(tenure)
-                        .filter(status -> status.problem().isEmpty() && !status.waitsFor().equals(Optional.of(Wait.TABLE)))
+                        .filter(status ->
+                                status.problem().isEmpty() && !status.waitsFor().equals(Optional.of(Wait.TABLE)))
                         .isPresent();
     }
 
     private Map<Term, List<Demand>> demandsByOwner(Stream<EpochState> tenures) {
         Map<Term, List<Demand>> demands = new TreeMap<>();
         tenures.forEach(tenure -> demandOf(tenure)
-                .ifPresent(demand -> demands.computeIfAbsent(tenure.owner(), _ -> new ArrayList<>()).add(demand)));
+                .ifPresent(demand -> demands.computeIfAbsent(tenure.owner(), _ -> new ArrayList<>())
+                        .add(demand)));
         return demands;
     }
 
@@ -133,7 +149,11 @@ final class Loads {
     private Optional<RangeLoad> byCallsMade(EpochState tenure) {
         return roster.statusOf(tenure)
                 .map(RangeStatus::load)
-                .filter(rates -> rates.size() == LoadBuckets.COUNT && !context.state().layout().has(Feature.DEMAND))
-                .map(rates -> new RangeLoad(tenure.range().slice(), rates.stream().mapToDouble(Long::doubleValue).toArray(), new TreeMap<>()));
+                .filter(rates -> rates.size() == LoadBuckets.COUNT
+                        && !context.state().layout().has(Feature.DEMAND))
+                .map(rates -> new RangeLoad(
+                        tenure.range().slice(),
+                        rates.stream().mapToDouble(Long::doubleValue).toArray(),
+                        new TreeMap<>()));
     }
 }

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /** Wires the three causes of a plan to {@link Plans}, and is all that the rest of the leader sees of them. */
 public final class Planning {
     private final Loads loads;
- private final Plans plans;
+    private final Plans plans;
     private final CommandQueue orders;
     private final JoinsAndLeaves joinsAndLeaves;
     private final Autoscaler autopilot;
@@ -38,7 +38,7 @@ public final class Planning {
             BiConsumer<Member, String> fence) {
         ConnectionWarmup introductions = new ConnectionWarmup(context, roster);
         this.loads = new Loads(context, roster);
- this.plans = new Plans(context, roster, loads, introductions, scaling.useAllWorkers());
+        this.plans = new Plans(context, roster, loads, introductions, scaling.useAllWorkers());
         this.state = context.state();
         this.orders = new CommandQueue(plans, introductions);
         this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, scaling.useAllWorkers(), fence);
@@ -48,7 +48,7 @@ public final class Planning {
     /** Sets the scaling policies going. */
     public void start() {
         loads.start();
- autopilot.start();
+        autopilot.start();
     }
 
     /** Plans for the workers that have failed, stopped or joined. */

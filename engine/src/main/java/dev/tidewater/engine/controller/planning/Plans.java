@@ -44,7 +44,12 @@ final class Plans {
     private boolean hurried = true;
     private boolean introducing;
 
-    Plans(LeaderContext context, HeartbeatTracker roster, Loads loads, ConnectionWarmup introductions, boolean useAllWorkers) {
+    Plans(
+            LeaderContext context,
+            HeartbeatTracker roster,
+            Loads loads,
+            ConnectionWarmup introductions,
+            boolean useAllWorkers) {
         this.context = context;
         this.state = context.state();
         this.candidates = new Candidates(state, roster);

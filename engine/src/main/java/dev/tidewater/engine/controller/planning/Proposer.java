@@ -1,7 +1,5 @@
 package dev.tidewater.engine.controller.planning;
 
-import dev.tidewater.engine.keyspace.PartitionIds;
-import java.util.function.Supplier;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.Member;
@@ -13,6 +11,7 @@ import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.placement.Planner;
 import dev.tidewater.engine.controller.placement.StageBalancer;
 import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
@@ -99,7 +99,8 @@ final class Proposer {
     /** Evens out the load that the active workers have just now. */
     Proposal.Change rebalance(String reason) {
         List<Term> workers = candidates.active();
-        return new Proposal.Change(reason, candidates.wanted(), workers, List.of(), layoutFor(workers, holdings::withRecentLoad));
+        return new Proposal.Change(
+                reason, candidates.wanted(), workers, List.of(), layoutFor(workers, holdings::withRecentLoad));
     }
 
     /** Moves the cuts that an earlier build made within the key groups of a join's stage, once every range has an owner. */
@@ -224,9 +225,10 @@ final class Proposer {
             return List.of();
         }
         PartitionIds ids = state.layout().ids();
-        return grained(holdings.isOverloaded()
-                ? StageBalancer.level(holdings.withRecentLoad(), workers, ids)
-                : StageBalancer.balance(unlessOverloaded.get(), workers, ids));
+        return grained(
+                holdings.isOverloaded()
+                        ? StageBalancer.level(holdings.withRecentLoad(), workers, ids)
+                        : StageBalancer.balance(unlessOverloaded.get(), workers, ids));
     }
 
     private List<Placement> grained(List<Placement> layout) {

@@ -56,7 +56,8 @@ final class RangeLoad {
     }
 
     double total() {
-        return Arrays.stream(buckets).sum() + hotKeys.values().stream().mapToDouble(Double::doubleValue).sum();
+        return Arrays.stream(buckets).sum()
+                + hotKeys.values().stream().mapToDouble(Double::doubleValue).sum();
     }
 
     List<Long> buckets(double scale) {
@@ -70,7 +71,8 @@ final class RangeLoad {
     private void add(RangeLoad part) {
         hotKeys.putAll(part.hotKeys.subMap(slice.from(), slice.until()));
         for (int theirs = 0, ours = 0; theirs < LoadBuckets.COUNT && ours < LoadBuckets.COUNT; ) {
-            double shared = Math.min(part.start(theirs + 1), start(ours + 1)) - Math.max(part.start(theirs), start(ours));
+            double shared =
+                    Math.min(part.start(theirs + 1), start(ours + 1)) - Math.max(part.start(theirs), start(ours));
             buckets[ours] += part.buckets[theirs] * Math.max(0, shared) * LoadBuckets.COUNT / part.slice.width();
             if (part.start(theirs + 1) < start(ours + 1)) {
                 theirs++;

@@ -34,7 +34,7 @@ final class LoadMeter {
     private long callStartNanos;
     private long periodBusyNanos;
     private boolean turnHadCalls;
- private boolean timesCalls;
+    private boolean timesCalls;
     private long usualNanos = 1;
     private long lastPosition;
     private long lag = RangeStatus.UNKNOWN;
@@ -45,7 +45,7 @@ final class LoadMeter {
     private double busyNanos;
     private double offsetsRead;
     private double callsOfOffsets;
- private double lagGrowth;
+    private double lagGrowth;
 
     LoadMeter(Slice slice, LongSupplier clock) {
         this.slice = slice;
@@ -69,8 +69,6 @@ final class LoadMeter {
         buckets[LoadBuckets.of(slice, hash)].count(hash, nanos);
         turnHadCalls = true;
     }
-
-    
 
     void endTurn() {
         if (turnHadCalls) {
@@ -109,7 +107,9 @@ final class LoadMeter {
     List<Long> rates() {
         return seconds == 0
                 ? List.of()
-                : Arrays.stream(buckets).map(bucket -> Math.round(bucket.all.calls / seconds)).toList();
+                : Arrays.stream(buckets)
+                        .map(bucket -> Math.round(bucket.all.calls / seconds))
+                        .toList();
     }
 
     /** Empty until a whole period has been measured, and while input waits but there are no calls to judge it by. */
@@ -117,7 +117,8 @@ final class LoadMeter {
         if (seconds == 0 || (lag > 0 && calls < 1)) {
             return Optional.empty();
         }
-        double countedNanos = Arrays.stream(buckets).mapToDouble(bucket -> bucket.all.nanos).sum();
+        double countedNanos =
+                Arrays.stream(buckets).mapToDouble(bucket -> bucket.all.nanos).sum();
         List<Long> others = new ArrayList<>();
         List<Demand.HotKey> hotKeys = new ArrayList<>();
         double otherCalls = calls;

@@ -1,13 +1,13 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.keyspace.PreloadOffsets;
-import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -154,7 +154,7 @@ public final class RangeProcessor {
             workshop.stages().joins().beginTurn(progress);
         }
         load.beginTurn();
- boolean more = applyEvents(deadlineNanos);
+        boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
             window.forgetLastEvent();
         }
@@ -168,8 +168,8 @@ public final class RangeProcessor {
             workshop.committer().commitSoon();
         }
         more |= window.runAhead(deadlineNanos);
- load.endTurn();
- return more;
+        load.endTurn();
+        return more;
     }
 
     /** Whether the step's time was up before it could do anything, when it was last asked to process. */
@@ -183,7 +183,10 @@ public final class RangeProcessor {
 
     void tick() {
         state.tick();
-        load.tick(loop.nanos(), position(), PreloadOffsets.contains(position()) ? RangeStatus.UNKNOWN : input.reportedLag(position()));
+        load.tick(
+                loop.nanos(),
+                position(),
+                PreloadOffsets.contains(position()) ? RangeStatus.UNKNOWN : input.reportedLag(position()));
         if (join != null && !stopped && join.tick(Objects.requireNonNull(timers).peek(), loop.nanos())) {
             workshop.stages().joins().wantProgress();
         }
@@ -299,10 +302,10 @@ public final class RangeProcessor {
     }
 
     public Optional<Demand> demand() {
- return load.demand(sealed.epoch());
-}
+        return load.demand(sealed.epoch());
+    }
 
- RangeStatus status() {
+    RangeStatus status() {
         Optional<LoopingCall> looping = window.looping();
         return new RangeStatus(
                 sealed.range(),

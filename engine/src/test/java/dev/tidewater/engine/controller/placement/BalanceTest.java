@@ -33,10 +33,21 @@ class BalanceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8, 2, 10", "10, 2, 10", "20, 2, 10", "40, 2, 10", "24, 5, 8", "7, 3, 4", "240, 200, 320", "960, 600, 960"})
+    @CsvSource({
+        "8, 2, 10",
+        "10, 2, 10",
+        "20, 2, 10",
+        "40, 2, 10",
+        "24, 5, 8",
+        "7, 3, 4",
+        "240, 200, 320",
+        "960, 600, 960"
+    })
     void aJobThatIsBehindGetsAPlanThatIsEvenWithinAFewPercent(int partitions, int from, int to) {
         for (int seed = 0; seed < 5; seed++) {
-            Fleet fleet = new Fleet(partitions, Fleet.RATE_PER_WORKER * to, seed).withSettledNoise().rescale(from);
+            Fleet fleet = new Fleet(partitions, Fleet.RATE_PER_WORKER * to, seed)
+                    .withSettledNoise()
+                    .rescale(from);
 
             assertThat(fleet.withRatesDifferingBy(0.3).levelOn(to).busiest()).isLessThan(1.045);
         }

@@ -44,7 +44,7 @@ public final class SimLoop implements Loop {
     private final Queue<Runnable> heldBeside = new ArrayDeque<>();
     private final double oddsOfPinning;
     private long clockNanos;
- private long spentUntilNanos = Long.MIN_VALUE;
+    private long spentUntilNanos = Long.MIN_VALUE;
     private long wallSkewMillis;
     private int pauses;
     private int longCalls;
@@ -66,7 +66,7 @@ public final class SimLoop implements Loop {
     @Override
     public long nanos() {
         long now = Math.max(steadyNanos(), spentUntilNanos);
- clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
+        clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
         return nanosOrigin + clockNanos;
     }
 
