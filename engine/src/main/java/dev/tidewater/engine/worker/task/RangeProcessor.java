@@ -305,6 +305,11 @@ public final class RangeProcessor {
         return load.demand(sealed.epoch());
     }
 
+    /** See {@link InputQueue#unreadNanos}. */
+    public long unreadNanos(long nowNanos) {
+        return input.unreadNanos(nowNanos);
+    }
+
     RangeStatus status() {
         Optional<LoopingCall> looping = window.looping();
         return new RangeStatus(
