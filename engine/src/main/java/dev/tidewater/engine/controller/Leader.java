@@ -411,7 +411,8 @@ final class Leader implements RpcEndpoint.Handler {
 
     private boolean isUsefulSource(EpochState closed) {
         return !state.hasEnded(closed.owner())
-                && state.overlapping(closed.range())
-                        .anyMatch(tenure -> tenure.isCurrent() && !roster.hasLanded(tenure));
+                && (planning.mayCallBack(closed.owner())
+                        || state.overlapping(closed.range())
+                                .anyMatch(tenure -> tenure.isCurrent() && !roster.hasLanded(tenure)));
     }
 }

@@ -79,6 +79,19 @@ class MovingAgainTest extends StagedJob {
         assertThat(seen).contains(CoverageMark.RANGE_CAME_HOME);
     }
 
+    @Test
+    void workersThatAnOvertakingOrderReleasesStayAWhileForTheNext() {
+        rescale(8);
+        Map<Range, String> grown = owners();
+        rescale(5);
+        bulkIsLost = false;
+        world.timeline().runFor(8 * Timeline.SECONDS);
+
+        assertThat(order(8).missingWorkers()).isZero();
+        assertThat(owners()).isEqualTo(grown);
+        serveEveryKey();
+    }
+
     private boolean passes(Message message) {
         if (message instanceof Message.Call call) {
             fetches += call.request() instanceof Request.Fetch ? 1 : 0;

@@ -14,13 +14,13 @@ import java.util.Optional;
  * @param load calls a second, of the job's usual cost, in each of {@link LoadBuckets#COUNT} equal parts of the range's slice; empty if unknown
  * @param hotKeys sorted; their load comes on top of that
  * @param bytes the size of its state
- * @param copies where else its state is, the most complete first
+ * @param copies where its state is, the best place first; if there is none, with its owner
  */
 public record Holding(
         Range range, Optional<Term> owner, List<Long> load, List<HotKey> hotKeys, long bytes, List<Copy> copies) {
     /** A key with much load, and the narrowest range that it can have. */
     public record HotKey(Slice slice, long load) {}
-    /** A worker that has the state of a part of the range, without owning it. */
+    /** A worker that has the state of a part of the range. */
     public record Copy(Slice slice, Term holder) {}
 
     /** A range with no hot key, of which only its owner has the state. */

@@ -34,7 +34,7 @@ final class Candidates {
 
     /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
     List<Term> forRescale(int wanted) {
-        Copies copies = new Copies(state, roster);
+        FrozenCopies copies = new FrozenCopies(state, roster);
         List<Term> withState = Stream.of(staying(), fill(List.of(), Integer.MAX_VALUE, List.of(Role.LEAVING)))
                 .flatMap(terms -> copies.emptiestLast(terms).stream())
                 .toList();

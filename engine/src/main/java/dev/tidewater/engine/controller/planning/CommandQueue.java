@@ -1,8 +1,11 @@
 package dev.tidewater.engine.controller.planning;
 
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,11 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class CommandQueue {
     private record Held(Request.Order order, List<Consumer<Verdict>> askers) {}
 
+    /** Rescales that come closer together than this are likely to be followed by another. */
+    private static final long WAVERING_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final LeaderContext context;
     private final Plans plans;
     private final ConnectionWarmup introductions;
     private @Nullable Held held;
+    private long recentUntilNanos = Long.MIN_VALUE;
+    private boolean followedAnother;
 
-    CommandQueue(Plans plans, ConnectionWarmup introductions) {
+    CommandQueue(LeaderContext context, Plans plans, ConnectionWarmup introductions) {
+        this.context = context;
         this.plans = plans;
         this.introductions = introductions;
     }
@@ -36,6 +46,9 @@ final class CommandQueue {
         release();
         held = new Held(order, new ArrayList<>(List.of(then)));
         if (order.command() instanceof Command.Rescale(int workers)) {
+            followedAnother = context.nanos() < recentUntilNanos
+                    && !context.state().tenures().stream().allMatch(EpochState::isCurrent);
+            recentUntilNanos = context.nanos() + WAVERING_NANOS;
             introductions.make(plans.foreseeRescale(workers), () -> {
                 if (held != null && held.order().equals(order)) {
                     release();
@@ -44,6 +57,11 @@ final class CommandQueue {
         } else {
             release();
         }
+    }
+
+    /** Whether a rescale has just overtaken another that was itself only seconds old. */
+    boolean isWavering() {
+        return followedAnother && context.nanos() < recentUntilNanos;
     }
 
     private void release() {

@@ -23,14 +23,14 @@ final class Holdings {
     private final ControlState state;
     private final HeartbeatTracker roster;
     private final Loads loads;
-    private final Copies copies;
+    private final FrozenCopies copies;
     private final Map<Epoch, Long> knownBytes = new HashMap<>();
 
     Holdings(ControlState state, HeartbeatTracker roster, Loads loads) {
         this.state = state;
         this.roster = roster;
         this.loads = loads;
-        this.copies = new Copies(state, roster);
+        this.copies = new FrozenCopies(state, roster);
     }
 
     /** With the load that they have had for minutes, so that a passing burst skews no plan. */
@@ -73,14 +73,19 @@ final class Holdings {
         return (double) hashes / Keys.HASH_LIMIT / state.layout().inputPartitions();
     }
 
-    /** Estimates a new epoch's size from those that it is about to succeed, and returns the bytes that change worker. */
+    /** Estimates a new epoch's size from those that it is about to succeed, and returns the bytes that must be copied. */
     long expect(ControlEvent.Move move) {
         long bytes = 0;
         long movedBytes = 0;
         for (EpochState tenure : state.currentIn(move.range()).toList()) {
             long share = bytesOf(tenure, move.range().slice());
             bytes += share;
-            movedBytes += tenure.owner().equals(move.owner()) ? 0 : share;
+            boolean isThere = tenure.owner().equals(move.owner())
+                    || copies.of(tenure).stream()
+                            .filter(copy -> copy.slice().overlaps(move.range().slice()))
+                            .limit(1)
+                            .anyMatch(copy -> copy.holder().equals(move.owner()));
+            movedBytes += isThere ? 0 : share;
         }
         knownBytes.put(move.epoch(), bytes);
         return movedBytes;

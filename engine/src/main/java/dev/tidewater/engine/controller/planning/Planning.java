@@ -7,9 +7,11 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -25,6 +27,7 @@ public final class Planning {
     private final JoinsAndLeaves joinsAndLeaves;
     private final Autoscaler autopilot;
     private final ControlState state;
+    private final HeartbeatTracker roster;
 
     /** This leader's own plans cut none, so it looks only until it finds none. */
     private boolean mayCutKeyGroups = true;
@@ -40,7 +43,8 @@ public final class Planning {
         this.loads = new Loads(context, roster);
         this.plans = new Plans(context, roster, loads, introductions, scaling.useAllWorkers());
         this.state = context.state();
-        this.orders = new CommandQueue(plans, introductions);
+        this.roster = roster;
+        this.orders = new CommandQueue(context, plans, introductions);
         this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, scaling.useAllWorkers(), fence);
         this.autopilot = new Autoscaler(context, roster, plans, loads, scaling);
     }
@@ -67,6 +71,13 @@ public final class Planning {
     /** Gives each of these current epochs a successor with the same keys and the same owner. */
     public void renew(List<EpochState> tenures, String reason) {
         plans.renew(tenures, reason);
+    }
+
+    /** Whether a released worker should stay a little longer, warm and with its copies, since the next order may well want it back. */
+    public boolean mayCallBack(Term worker) {
+        return orders.isWavering()
+                && state.member(worker).role() == JobStatus.Role.LEAVING
+                && roster.stanceOf(worker) != Readiness.STOPPING;
     }
 
     public Verdict preview(Command command) {

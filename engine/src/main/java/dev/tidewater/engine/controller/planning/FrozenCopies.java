@@ -6,26 +6,34 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** Who has the bytes of a range, besides its owner. */
-final class Copies {
+/** Who has the bytes of a range that is moving, or has just moved. */
+final class FrozenCopies {
     private final ControlState state;
     private final HeartbeatTracker roster;
 
-    Copies(ControlState state, HeartbeatTracker roster) {
+    FrozenCopies(ControlState state, HeartbeatTracker roster) {
         this.state = state;
         this.roster = roster;
     }
 
-    /** The oldest comes first. It is the only one that is whole, since it would have been retired had a later one landed. */
+    /**
+     * The oldest comes first, since later ones are only partial. Once the range has landed, its owner's comes before those of other active
+     * workers, so that nothing goes back for no gain.
+     */
     List<Holding.Copy> of(EpochState current) {
         Slice slice = current.range().slice();
-        return state.overlapping(current.range())
-                .filter(earlier -> !earlier.isCurrent() && roster.isAlive(earlier.owner()))
+        Stream<EpochState> copies = state.overlapping(current.range()).filter(earlier -> !earlier.isCurrent());
+        if (roster.hasLanded(current)) {
+            copies = Stream.concat(Stream.of(current), copies).sorted(Comparator.comparing(this::isOnActiveWorker));
+        }
+        return copies.filter(earlier -> roster.isAlive(earlier.owner()))
                 .map(earlier -> new Holding.Copy(earlier.range().slice().intersect(slice), earlier.owner()))
                 .toList();
     }
@@ -46,6 +54,12 @@ final class Copies {
         return workers.stream()
                 .sorted(Comparator.comparing(worker -> hashes.getOrDefault(worker, 0L) < mean / 2))
                 .toList();
+    }
+
+    private boolean isOnActiveWorker(EpochState tenure) {
+        return state.findMember(tenure.owner())
+                .filter(member -> member.role() == JobStatus.Role.ACTIVE)
+                .isPresent();
     }
 
     private boolean isWhole(EpochState tenure) {
