@@ -83,8 +83,8 @@ class MovingAgainTest extends StagedJob {
     void workersThatAnOvertakingOrderReleasesStayAWhileForTheNext() {
         rescale(8);
         Map<Range, String> grown = owners();
-        rescale(5);
         bulkIsLost = false;
+        rescale(5);
         world.timeline().runFor(8 * Timeline.SECONDS);
 
         assertThat(order(8).missingWorkers()).isZero();
@@ -95,7 +95,9 @@ class MovingAgainTest extends StagedJob {
     private boolean passes(Message message) {
         if (message instanceof Message.Call call) {
             fetches += call.request() instanceof Request.Fetch ? 1 : 0;
-            return !bulkIsLost || !(call.request() instanceof Request.ReadWorkingSet);
+            return !bulkIsLost
+                    || !(call.request() instanceof Request.ReadWorkingSet
+                            || call.request() instanceof Request.ReadSpan);
         }
         return true;
     }
