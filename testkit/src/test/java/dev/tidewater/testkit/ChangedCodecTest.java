@@ -139,7 +139,9 @@ class ChangedCodecTest {
         job.log.add(new Partition("in", 0), new byte[] {'k'}, new byte[0]);
         nodes.pass(Duration.ofMillis(200));
 
-        job.worker("w:2", second).introduce(Code.of(second, "second", List.of()), Assertions::fail);
+        // The word that gets it admitted does not excuse a codec that is known to have changed.
+        Code vouched = Code.of(second, "second", List.of()).withSameFields(List.of("in:undeclared"));
+        job.worker("w:2", second).introduce(vouched, Assertions::fail);
         nodes.await(client, status -> status.workers().size() == 2);
         client.command(new Command.Drain("w1"), _ -> {});
         nodes.await(client, status -> status.workers().size() == 1);
