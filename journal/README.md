@@ -87,6 +87,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [The long runs](runs/long-runs.md), [running the tests](decisions/running-the-tests.md), and [recovering on two cores](decisions/two-cores.md)
 - [What grows with the fleet](decisions/scale.md)
+- [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
+- [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md)
 
 ## Bugs
 One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).

@@ -14,7 +14,7 @@ jobs:
       matrix:
         job:
           [LEDGER, WORKING_SETS, ALARMS, JITTERY_ALARMS, INPUTS, OUTPUTS, REQUESTS, POISON, HANGS, SAVED_LEDGER, SAVED_ALARMS,
-           STOPPED_LEDGER, STOPPED_ALARMS]
+           STOPPED_LEDGER, STOPPED_ALARMS, STALLS, OUTPUT_IDS, MAINTENANCE, WHOLE_RECORDS, JOINS, STOPPED_JOINS, TABLES]
     steps:
       - uses: actions/checkout@v4
       - uses: actions/setup-java@v4

@@ -4,7 +4,7 @@
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
-[The benchmarks](../../docs/benchmarks.md) record the misses at 10 GB a worker, on clusters whose network stalled. The 1,098 ms are from one of two runs of an earlier build on separate machines.
+[The benchmarks](../runs/earlier-benchmarks.md) record the misses at 10 GB a worker, on clusters whose network stalled. The 1,098 ms are from one of two runs of an earlier build on separate machines.
 A billing run on slow machines took seconds, and a pacer that has since been taken out added up to 976 ms. The runs with hundreds of workers had about 20 GB of state in all.
 The figures are of the metering job. A burst of timers, or a job with several stages, has no measured bound.
 

@@ -71,7 +71,7 @@ events: which timer is due depends on clocks that move while a call is parked. T
 would put a timer before a call under way. The simulator found the case that we missed ([checking-calls.md](checking-calls.md)).
 
 ## Results
-The plain job, with 10 GB a worker on 2-core machines. These figures are of `53308ba`; [docs/benchmarks.md](../../docs/benchmarks.md#a-job-that-nobody-tuned) has the current ones.
+The plain job, with 10 GB a worker on 2-core machines. These figures are of `53308ba`; [docs/benchmarks.md](../runs/earlier-benchmarks.md#a-job-that-nobody-tuned) has the current ones.
 
 | | 0.1 | parked calls |
 | --- | --- | --- |

@@ -4,13 +4,13 @@
 which takes most of a minute to send.
 
 Lazy post-copy was the premise of the project, so we built no other way. The rows are **measured on the engines that take them**, with
-1 GB a worker (medians of three runs at `46879f8`; [later ones](../../docs/benchmarks.md#against-flink-and-kafka-streams) are like them). They compare whole engines, and not just the idea.
+1 GB a worker (medians of three runs at `46879f8`; [later ones](../runs/earlier-benchmarks.md#against-flink-and-kafka-streams) are like them). They compare whole engines, and not just the idea.
 
 | option | added p99 | new workers carry their share after | |
 | --- | --- | --- | --- |
 | stop, and restore from a checkpoint (Flink) | 13,144 ms | 2.5 s | Every key waits, moved or not. |
 | copy first, then switch (Kafka Streams) | 2,584 ms | 63 s | The help comes last, when an overloaded job needs it first. Most of this is Streams' shortest probing interval. |
-| keep state in a remote store (Flink's ForSt) | [3,670 to 4,492 ms](../../docs/benchmarks.md#smaller-and-with-forst), with a fifth of the state | | It still restarts, and drained under half as many events a CPU-second as with RocksDB. |
+| keep state in a remote store (Flink's ForSt) | [3,670 to 4,492 ms](../runs/earlier-benchmarks.md#smaller-and-with-forst), with a fifth of the state | | It still restarts, and drained under half as many events a CPU-second as with RocksDB. |
 | **switch first, and fetch on first touch** | **26 ms** | **0.3 s** | The state takes 4.4 s to follow. |
 
 The idea is that of post-copy migration of virtual machines, and of Rocksteady and Meces. Three choices make it work here.

@@ -32,7 +32,7 @@ cheap. It skipped an event whose key was already loading, and it did not check a
 miss was found only at the head of the queue, where it holds up the whole range, and in a new quarter hour there are thousands.
 
 Every queued event is now rehearsed until it has no misses. `bench quarter-hour` with 48,000 meters on 8 cores went from adding
-468 and 612 ms (grow, shrink) to 50 and 65, one run each; [docs/benchmarks.md](../../docs/benchmarks.md) has the full cases.
+468 and 612 ms (grow, shrink) to 50 and 65, one run each; [docs/benchmarks.md](../runs/earlier-benchmarks.md) has the full cases.
 
 ## A billing run in a move
 `bench billing-run` on 2-core machines added 1.7 s. The old owners' loops stalled for 100 to 340 ms at a time, for two reasons.

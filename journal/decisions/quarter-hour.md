@@ -30,7 +30,7 @@ live traffic was 0.3, 0.5 and 2.0 s. The reads have moved into the load, where n
 does not do this, since the job cannot tell which profile is the last, and reading ahead after each would multiply the load's reads.
 
 ## What was under it
-Single runs, each with the changes above it; 1 million meters on 2-core, 4 GiB workers. [The benchmarks](../../docs/benchmarks.md) have the repeated ones.
+Single runs, each with the changes above it; 1 million meters on 2-core, 4 GiB workers. [The benchmarks](../runs/earlier-benchmarks.md) have the repeated ones.
 
 | change | added p99 growing, ms |
 | --- | --- |

@@ -51,3 +51,8 @@ On 32 cores the whole command took 5:09, once, with the libraries already downlo
 
 A second fresh clone on two cores, at `dcf5515`, passed the demo and 1,266 of 1,267 tests. In the other one [the checker deadlocked](../bugs/bugs-found-by-chaos.md#the-checker-deadlocked-on-two-cores).
 After that fix `ChaosIT` alone was run again on two cores, and passed in 5:37.
+
+## Two tiers
+By `f82a90be` the suite had grown to hours on two cores, so no new user would finish it. `./tidewater test` now runs every module's unit tests, a few
+seeds of each simulated job and one real cluster. `test all` adds the rest, with the same limits and seeds, and CI runs both.
+Cutting the seeds or the fault runs for everybody was the other option. It would have weakened the only tests that find protocol bugs.

@@ -56,7 +56,7 @@ The figures are the worst second's p99 in ms, for a grow / a shrink. All runs ar
 | before, `40240f7`, with a profiler | 8 | 174 / 556 | 276 / 781 | |
 | early marking and the reserve | 8 | 131 / 152; 123 / 145 | **1,750** / 888; **2,611** / 194 | A slow source was [taken for dead](pacing.md#a-reserve-of-processor-time). |
 | overdue answers, `f1c9d80` | 20 | 261 / 300; 829 / not run | 446 / 869 | In the first round's worst seconds the workers showed no such waits. The load generator was using 90% of its two cores. |
-| the same with six cores for the load generator, `637ca33` | 20 | 140 / 125; 300 / 191; 187 / 162 | 282 / 443; 220 / 268; 244 / 216 | [The full run.](../../docs/benchmarks.md#a-job-that-nobody-tuned) |
+| the same with six cores for the load generator, `637ca33` | 20 | 140 / 125; 300 / 191; 187 / 162 | 282 / 443; 220 / 268; 244 / 216 | [The full run.](../runs/earlier-benchmarks.md#a-job-that-nobody-tuned) |
 
 The middle two were stopped before their answers were all checked. The second also had `-XX:G1MixedGCLiveThresholdPercent=65`, which showed no gain. The first two rows had the small load generator too.
 

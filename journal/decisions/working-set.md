@@ -23,7 +23,7 @@ few round trips. And a large scan passes the cache by, so a billing run does not
 
 ## What it cannot do
 Read-ahead follows a miss, so the very first quarter hour of a job finds every key cold at once. With 10 GB a worker, results then fell 20.6 s behind and
-caught up within a minute. Later quarter hours added 9, 55, 203 and 808 ms. [docs/benchmarks.md](../../docs/benchmarks.md#a-job-that-nobody-tuned) has the current figures.
+caught up within a minute. Later quarter hours added 9, 55, 203 and 808 ms. [docs/benchmarks.md](../runs/earlier-benchmarks.md#a-job-that-nobody-tuned) has the current figures.
 
 ## A failover still went to the store
 The saved run did not at first do what it was built for. After a kill at a quarter hour, the dead worker's keys waited 29, 21 and 46 s, where the tuned job's waited under 3.

@@ -1,7 +1,7 @@
 # NEXMark and a large key in a rescale
 
 All our figures were of one job, which has one stage and no timers. We wanted the same measure, added p99 from end to end, for NEXMark's queries 3, 5, 8
-and 11 with more state than cache, and for a key with 10 million entries. [The benchmarks](../../docs/benchmarks.md#nexmark-with-more-state-than-cache) have the results.
+and 11 with more state than cache, and for a key with 10 million entries. [The benchmarks](earlier-benchmarks.md#nexmark-with-more-state-than-cache) have the results.
 
 Every run on this page was on 12 cores of a machine that other work kept at a load average of 25 to 150, one run a figure. They show large effects, and nothing finer.
 
@@ -92,7 +92,7 @@ One more run each at `75599094`, under a load average of 60 to 74, added 9 / 32 
 steady p99 to 354 and 979 ms. Against the stretch with no rescale they added 52 / 75 and 123 / 123 ms.
 
 ## The first runs on separate machines
-At `99805610` and `2724629d`, before timers and marks were made faster, and on another cluster than [the current figures](../../docs/benchmarks.md#nexmark-with-more-state-than-cache).
+At `99805610` and `2724629d`, before timers and marks were made faster, and on another cluster than [the current figures](earlier-benchmarks.md#nexmark-with-more-state-than-cache).
 
 | query | added p99, grow / shrink, ms | steady p99, ms |
 | --- | --- | --- |
