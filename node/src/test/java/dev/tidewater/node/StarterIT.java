@@ -122,7 +122,7 @@ class StarterIT {
         for (Path run : runs(store, "visits-")) {
             String name = run.getFileName().toString();
             if (!name.startsWith("visits-2-")) {
-                return Optional.of(Files.copy(run, run.resolveSibling(name.replaceFirst("\\.t\\d+\\.", ".t0."))));
+                return Optional.of(Files.copy(run, run.resolveSibling(name.replaceFirst("t\\d+\\.r", "t0.r"))));
             }
         }
         return Optional.empty();

@@ -29,7 +29,7 @@ public final class LowPriority {
 
     private LowPriority() {}
 
-    static ThreadFactory of(ThreadFactory threads) {
+    public static ThreadFactory of(ThreadFactory threads) {
         return work -> threads.newThread(() -> {
             forThisThread();
             work.run();

@@ -6,10 +6,15 @@ import dev.tidewater.engine.port.Tasks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -32,6 +37,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private final Executor loop;
     private final ExecutorService localReads;
     private final ExecutorService remoteReads;
+    private final ExecutorService layerReads;
     private final ExecutorService recovery;
     private final ExecutorService upkeep;
     private final ExecutorService merges;
@@ -53,6 +59,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.localReads = new GrowingPool(32, threads(threadPrefix + "local-read-"));
         // At normal priority, so many threads would starve the loop of a small machine until it missed its heartbeats.
         this.remoteReads = new GrowingPool(REMOTE_READERS, LowPriority.of(threads(threadPrefix + "remote-read-")));
+        this.layerReads = new GrowingPool(2 * REMOTE_READERS, LowPriority.of(threads(threadPrefix + "layer-read-")));
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
@@ -116,11 +123,27 @@ public final class TaskPools implements Tasks, AutoCloseable {
         }
     }
 
+    @Override
+    public void runSideBySide(List<Runnable> reads) throws IOException {
+        try {
+            for (Future<Object> read :
+                    layerReads.invokeAll(reads.stream().map(Executors::callable).toList())) {
+                read.get();
+            }
+        } catch (InterruptedException | RejectedExecutionException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the pools are closed");
+        } catch (ExecutionException bug) {
+            throw new IllegalStateException(bug);
+        }
+    }
+
     /** Interrupts running tasks and drops waiting ones. Neither kind is answered. */
     @Override
     public void close() {
         closed = true;
         pauses.close();
+        layerReads.shutdownNow();
         for (Kind kind : Kind.values()) {
             pool(kind).shutdownNow();
         }

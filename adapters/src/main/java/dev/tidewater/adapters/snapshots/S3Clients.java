@@ -5,6 +5,10 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
@@ -14,7 +18,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 /** Builds S3 clients. Credentials, and a region unless one is given, come from the SDK's usual chain. */
 final class S3Clients {
     /** More than there are threads to use them, so that a read never waits for a connection. */
-    private static final int MAX_CONNECTIONS = 320;
+    private static final int MAX_CONNECTIONS = 1024;
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -23,8 +27,10 @@ final class S3Clients {
 
     private S3Clients() {}
 
-    static S3Client build(@Nullable URI endpoint, @Nullable String region) {
+    /** @param onThrottled runs for each answer that asks for fewer requests, even if the SDK's next try succeeds */
+    static S3Client build(@Nullable URI endpoint, @Nullable String region, Runnable onThrottled) {
         S3ClientBuilder builder = S3Client.builder()
+                .overrideConfiguration(all -> all.addExecutionInterceptor(new ThrottleWatch(onThrottled)))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(MAX_CONNECTIONS)
                         .connectionTimeout(CONNECT_TIMEOUT)
@@ -43,5 +49,15 @@ final class S3Clients {
             builder.region(Region.of(region));
         }
         return builder.build();
+    }
+
+    private record ThrottleWatch(Runnable onThrottled) implements ExecutionInterceptor {
+        @Override
+        public void afterTransmission(Context.AfterTransmission answer, ExecutionAttributes attributes) {
+            int status = answer.httpResponse().statusCode();
+            if (status == HttpStatusCode.SERVICE_UNAVAILABLE || status == HttpStatusCode.THROTTLING) {
+                onThrottled.run();
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.snapshots;
 
+import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.engine.port.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +26,6 @@ import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -39,11 +38,14 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
  */
 final class S3Store implements OpenStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
-    private static final long PART_BYTES = 32 << 20;
+    private static final long MAX_PUT_BYTES = 2 * MultipartUpload.PART_BYTES;
+
     /** The most that S3 copies in one request. */
     private static final long MAX_COPY_BYTES = 5L << 30;
 
-    private static final int MAX_PARTS = 10_000;
+    /** Single events make many small reads, which must leave the engine its core. Larger ones bring what all events wait for. */
+    private static final int SMALL_READ_BYTES = 256 << 10;
+
     private static final int MAX_DELETIONS = 1_000;
 
     /** An event may be waiting, and a second try at a slow read is usually quick. */
@@ -55,13 +57,18 @@ final class S3Store implements OpenStore {
 
     private final Patience reads = new Patience(READ_PATIENCE, System::nanoTime);
     private final Patience writes = new Patience(WRITE_PATIENCE, System::nanoTime);
+    private final Throttling throttling = new Throttling(System::nanoTime);
+    private final HedgedReads smallReads = new HedgedReads(
+            LowPriority.of(Thread.ofPlatform().name("store-read-", 0).daemon().factory()));
+    private final HedgedReads largeReads =
+            new HedgedReads(Thread.ofPlatform().name("store-fetch-", 0).daemon().factory());
     private final S3Client s3;
     private final String bucket;
     private final String keyPrefix;
     private final String server;
 
     private S3Store(S3Location location, @Nullable URI endpoint) {
-        this.s3 = S3Clients.build(endpoint, location.region());
+        this.s3 = S3Clients.build(endpoint, location.region(), throttling::onRefused);
         this.bucket = location.bucket();
         this.keyPrefix = location.prefix();
         this.server = endpoint == null ? "" : " at " + endpoint;
@@ -85,7 +92,7 @@ final class S3Store implements OpenStore {
                 writes,
                 "upload",
                 name,
-                () -> size <= PART_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
+                () -> size <= MAX_PUT_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
     }
 
     @Override
@@ -94,12 +101,24 @@ final class S3Store implements OpenStore {
             copyFrom(this, from, to, size);
             return;
         }
+        throttling.awaitTurn();
         requireSize(from, size);
         call(writes, "copy " + from + " to", to, () -> copyWhole(from, to, size));
     }
 
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
+        HedgedReads hedged = length <= SMALL_READ_BYTES ? smallReads : largeReads;
+        return hedged.read(length, throttling::isOver, () -> readOnce(name, position, length));
+    }
+
+    @Override
+    public byte[] readInBulk(String name, long position, int length) throws IOException {
+        throttling.awaitTurn();
+        return readOnce(name, position, length);
+    }
+
+    private byte[] readOnce(String name, long position, int length) throws IOException {
         if (length == 0) {
             // HTTP cannot ask for an empty range.
             return new byte[0];
@@ -187,6 +206,8 @@ final class S3Store implements OpenStore {
 
     @Override
     public void close() {
+        smallReads.close();
+        largeReads.close();
         s3.close();
     }
 
@@ -245,40 +266,13 @@ final class S3Store implements OpenStore {
     }
 
     private String uploadInParts(String name, Disk disk, long size) {
-        String key = keyPrefix + name;
-        String id = s3.createMultipartUpload(request -> request.bucket(bucket).key(key))
-                .uploadId();
-        try {
-            long partBytes = Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PARTS));
-            List<CompletedPart> parts = new ArrayList<>();
-            for (long start = 0; start < size; start += partBytes) {
-                long length = Math.min(partBytes, size - start);
-                UploadPartRequest part = UploadPartRequest.builder()
-                        .bucket(bucket)
-                        .key(key)
-                        .uploadId(id)
-                        .partNumber(parts.size() + 1)
-                        .overrideConfiguration(within(writes, length))
-                        .build();
-                String tag =
-                        s3.uploadPart(part, body(disk, name, start, length)).eTag();
-                parts.add(CompletedPart.builder()
-                        .partNumber(part.partNumber())
-                        .eTag(tag)
-                        .build());
-            }
-            return s3.completeMultipartUpload(request ->
-                            request.bucket(bucket).key(key).uploadId(id).multipartUpload(upload -> upload.parts(parts)))
-                    .eTag();
-        } catch (RuntimeException failure) {
-            try {
-                s3.abortMultipartUpload(
-                        request -> request.bucket(bucket).key(key).uploadId(id));
-            } catch (RuntimeException e) {
-                failure.addSuppressed(e);
-            }
-            throw failure;
-        }
+        MultipartUpload.PartSender sender = (request, start, length) -> {
+            throttling.awaitTurn();
+            UploadPartRequest part =
+                    request.overrideConfiguration(within(writes, length)).build();
+            return s3.uploadPart(part, body(disk, name, start, length)).eTag();
+        };
+        return new MultipartUpload(s3, bucket, keyPrefix + name, sender).run(size);
     }
 
     private <T> T call(Patience patience, String verb, String name, Supplier<T> request) throws IOException {

@@ -47,6 +47,11 @@ final class SpreadStore implements OpenStore {
     }
 
     @Override
+    public byte[] readInBulk(String name, long position, int length) throws IOException {
+        return holder(name).readInBulk(name, position, length);
+    }
+
+    @Override
     public void delete(String name) throws IOException {
         holder(name).delete(name);
     }

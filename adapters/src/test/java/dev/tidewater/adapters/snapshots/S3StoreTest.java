@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -11,14 +13,19 @@ import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.savepoint.SstSorter;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -133,6 +140,90 @@ class S3StoreTest extends OpenStoreContract {
             assertThatIOException().isThrownBy(() -> opened.read("a", 0, body.length));
         } finally {
             stub.stop(0);
+        }
+    }
+
+    @Test
+    void aSecondRequestOvertakesOneThatHangs() throws IOException {
+        AtomicInteger requests = new AtomicInteger();
+        withStub(
+                exchange -> {
+                    if (requests.incrementAndGet() > 1) {
+                        answer(exchange, 206, "x");
+                    }
+                },
+                opened -> {
+                    long start = System.nanoTime();
+                    assertThat(opened.read("object", 0, 1)).containsExactly('x');
+                    assertThat(Duration.ofNanos(System.nanoTime() - start))
+                            .as("less than a timeout")
+                            .isLessThan(Duration.ofSeconds(3));
+                });
+    }
+
+    @Test
+    void bulkReadsAreSpacedOutOnceTheStoreHasThrottled() throws IOException {
+        AtomicInteger requests = new AtomicInteger();
+        withStub(exchange -> answer(exchange, requests.incrementAndGet() == 1 ? 503 : 206, "x"), opened -> {
+            opened.readInBulk("object", 0, 1);
+            long start = System.nanoTime();
+            for (int i = 0; i < 11; i++) {
+                // An empty read takes its turn and makes no request, so only the gaps take time.
+                opened.readInBulk("object", 0, 0);
+            }
+            assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(Duration.ofMillis(20));
+        });
+    }
+
+    @Test
+    void partsGoSideBySideAndOneThatFailsIsSentAgainAlone() throws IOException {
+        List<String> parts = new CopyOnWriteArrayList<>();
+        Phaser allHaveBegun = new Phaser(3);
+        disk.write("object", 40 << 20, new byte[1], 1);
+        withStub(
+                exchange -> {
+                    if (exchange.getRequestMethod().equals("POST")) {
+                        answer(exchange, 200, "<Result><UploadId>1</UploadId></Result>");
+                        return;
+                    }
+                    String part = exchange.getRequestURI().getQuery().replaceAll(".*partNumber=(.).*", "$1");
+                    parts.add(part);
+                    if (Collections.frequency(parts, part) == 1) {
+                        allHaveBegun.arriveAndAwaitAdvance();
+                    }
+                    answer(
+                            exchange,
+                            part.equals("2") && Collections.frequency(parts, part) <= 4 ? 500 : 200,
+                            "<Result/>");
+                },
+                opened -> opened.upload("object", disk, 40 << 20));
+
+        assertThat(parts).containsExactlyInAnyOrder("1", "2", "2", "2", "2", "2", "3");
+    }
+
+    private interface StoreUse {
+        void run(OpenStore store) throws IOException;
+    }
+
+    /** The handler gets the requests for the object named "object". */
+    private static void withStub(HttpHandler handler, StoreUse use) throws IOException {
+        HttpServer stub = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/state/object", handler);
+        stub.createContext("/", exchange -> answer(exchange, 200, "<ListBucketResult/>"));
+        stub.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        stub.start();
+        try (OpenStore opened = Stores.open(
+                "s3://state?endpoint=http://127.0.0.1:" + stub.getAddress().getPort())) {
+            use.run(opened);
+        } finally {
+            stub.stop(0);
+        }
+    }
+
+    private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            exchange.sendResponseHeaders(status, body.length());
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
         }
     }
 

@@ -97,6 +97,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void runSideBySide(List<Runnable> reads) throws IOException {
+            outer.tasks().runSideBySide(reads);
+        }
+
+        @Override
         public void pause(long nanos) throws IOException {
             outer.tasks().pause(nanos);
         }

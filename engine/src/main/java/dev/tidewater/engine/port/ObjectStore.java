@@ -39,6 +39,11 @@ public interface ObjectStore {
     /** Reads exactly this many bytes, or fails. */
     byte[] read(String name, long position, int length) throws IOException;
 
+    /** The same, for a read that no event is waiting for. It gives way to the others when the store throttles. */
+    default byte[] readInBulk(String name, long position, int length) throws IOException {
+        return read(name, position, length);
+    }
+
     /** Does nothing if there is no such object. */
     void delete(String name) throws IOException;
 

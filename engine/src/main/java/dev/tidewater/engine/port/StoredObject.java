@@ -23,7 +23,7 @@ final class StoredObject implements Disk {
     @Override
     public synchronized byte[] read(String name, long position, int length) throws IOException {
         if (position < pieceStart || position + length > pieceStart + piece.length) {
-            piece = store.read(object, position, (int) Math.max(length, Math.min(PIECE_BYTES, size - position)));
+            piece = store.readInBulk(object, position, (int) Math.max(length, Math.min(PIECE_BYTES, size - position)));
             pieceStart = position;
         }
         int offset = (int) (position - pieceStart);

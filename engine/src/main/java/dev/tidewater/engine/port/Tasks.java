@@ -2,6 +2,7 @@ package dev.tidewater.engine.port;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
@@ -31,6 +32,11 @@ public interface Tasks {
 
     /** Called from within a task, to spread its work over time. Where time is not real, it need not wait. */
     default void pause(long nanos) throws IOException {}
+
+    /** Called from within a task, to wait for several reads of the store together. It returns once all have ended. */
+    default void runSideBySide(List<Runnable> reads) throws IOException {
+        reads.forEach(Runnable::run);
+    }
 
     /** An {@link IOException} becomes a failed result. Any other exception is a bug, and ends the node. */
     <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then);

@@ -43,6 +43,9 @@ public enum Feature {
     /** A schema holds the bytes of its codecs' example values. */
     CODEC_EXAMPLES(1),
 
+    /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
+    SCATTERED_NAMES(1),
+
     /** A job knows when it was created, so that its fencing tokens follow those of earlier jobs. */
     CREATION_TIME(1);
 

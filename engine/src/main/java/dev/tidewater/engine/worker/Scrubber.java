@@ -53,14 +53,14 @@ final class Scrubber {
 
         Turn(SstView layer) {
             this.layer = layer;
-            this.inStore = new SstVerifier(layer, ports.store()::read);
+            this.inStore = new SstVerifier(layer, ports.store()::readInBulk);
             this.onDisk = new SstVerifier(layer, ports.disk()::read);
             this.unread = !isOwn(layer);
             this.dueNanos = unread ? ports.loop().nanos() : nanosAfter(COLLECTIONS_PER_ROUND);
         }
 
         void beginNextRound() {
-            inStore = new SstVerifier(layer, ports.store()::read);
+            inStore = new SstVerifier(layer, ports.store()::readInBulk);
             onDisk = new SstVerifier(layer, ports.disk()::read);
             dueNanos = nanosAfter(COLLECTIONS_PER_ROUND);
         }

@@ -210,6 +210,11 @@ final class GuardedStore implements ObjectStore {
     }
 
     @Override
+    public byte[] readInBulk(String name, long position, int length) throws IOException {
+        return track("a read", length, () -> store.readInBulk(name, position, length));
+    }
+
+    @Override
     public void delete(String name) throws IOException {
         deleteAll(List.of(name));
     }

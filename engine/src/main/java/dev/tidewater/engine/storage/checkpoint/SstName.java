@@ -1,6 +1,9 @@
 package dev.tidewater.engine.storage.checkpoint;
 
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Term;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,7 +14,7 @@ import java.util.regex.Pattern;
  * @param instance tells this job from any other that shares the store, and from an earlier one of the same name
  */
 public record SstName(String instance, Term writer, long number) {
-    private static final Pattern FORM = Pattern.compile("(.+)\\.t(\\d{1,18})\\.r(\\d{1,18})\\.run");
+    private static final Pattern FORM = Pattern.compile("(.+)\\.(?:[0-9a-f]{2}-)?t(\\d{1,18})\\.r(\\d{1,18})\\.run");
 
     public static Optional<SstName> parse(String name) {
         Matcher parts = FORM.matcher(name);
@@ -19,6 +22,15 @@ public record SstName(String instance, Term writer, long number) {
                 ? Optional.of(new SstName(
                         parts.group(1), new Term(Long.parseLong(parts.group(2))), Long.parseLong(parts.group(3))))
                 : Optional.empty();
+    }
+
+    /**
+     * The name with a hash ahead of its numbers. S3 limits the requests for each prefix of names, and after a failover nearly all
+     * reads are of one writer's files.
+     */
+    public String scattered() {
+        int hash = Keys.hash(toString().getBytes(StandardCharsets.UTF_8));
+        return instance + "." + HexFormat.of().toHexDigits((byte) hash) + "-" + writer + ".r" + number + ".run";
     }
 
     @Override

@@ -22,6 +22,11 @@ final class BlockWriter {
 
     private static final int MAX_SEGMENT_BYTES = 512 << 20;
 
+    /** The root repeats the indexes only if that costs little. A file with larger ones has small keys, and is soon downloaded. */
+    private static final int MAX_COPIED_INDEX_BYTES = 2 << 20;
+
+    private static final int FILE_BYTES_PER_COPIED_BYTE = 100;
+
     private final Disk disk;
     private final String name;
     private final int blockBytes;
@@ -33,6 +38,7 @@ final class BlockWriter {
     private final BloomFilter.Builder filter = new BloomFilter.Builder();
     private final BlockIndex.Builder segments = new BlockIndex.Builder();
     private final ByteWriter indexLengths = new ByteWriter(64);
+    private final ByteWriter indexCopies = new ByteWriter(64);
     private final NameBounds.Builder names = new NameBounds.Builder();
     private final ByteWriter lastName = new ByteWriter(32);
     private final CellReader cell = new CellReader();
@@ -100,6 +106,9 @@ final class BlockWriter {
         endSegment();
         segments.drainTo(block.writeByte(Root.FORMAT));
         names.writeTo(block.write(indexLengths.toArray()));
+        if (indexCopies.size() <= Math.min(MAX_COPIED_INDEX_BYTES, position() / FILE_BYTES_PER_COPIED_BYTE)) {
+            block.write(indexCopies.array(), 0, indexCopies.size());
+        }
         Root.writeId(name, block);
         int rootSize = emit(false);
         flush();
@@ -184,6 +193,9 @@ final class BlockWriter {
     private void endSegment() throws IOException {
         blocks.drainTo(block);
         filter.drainTo(block);
+        if (indexCopies.size() <= MAX_COPIED_INDEX_BYTES) {
+            BlockFormat.writePlain(block, indexCopies, name, position());
+        }
         indexLengths.writeVarLong(emit(false));
         segments.endPart(Math.toIntExact(position() - segmentStart));
         segmentStart = position();

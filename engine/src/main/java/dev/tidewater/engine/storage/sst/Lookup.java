@@ -47,9 +47,19 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     }
 
     Page readFrom(List<SstReader> newestFirst) throws IOException {
-        // A short page will likely be full before it gets to layers whose cells start later.
-        byte[] horizon = query.wantedBytes() <= SHORT_PAGE_BYTES ? CellNames.after(query.from()) : query.until();
-        return readFrom(newestFirst, horizon);
+        return readFrom(newestFirst, horizon());
+    }
+
+    /** Makes the first reads that it will need of one layer, which that layer's reader and the cache then remember. */
+    void prefetch(SstReader reader) throws IOException {
+        if (reader.root().names().mayHold(query.from(), horizon()) && !query.backward()) {
+            new KeyScan(reader, 0, this).seek();
+        }
+    }
+
+    /** A short page will likely be full before it gets to layers whose cells start later. */
+    private byte[] horizon() {
+        return query.wantedBytes() <= SHORT_PAGE_BYTES ? CellNames.after(query.from()) : query.until();
     }
 
     /** Passes over the layers that have no cell before a horizon, and reads again with them if the page does reach one. */

@@ -5,13 +5,19 @@ import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
- * The block that ends a run: {@code format, directory of its segments, the length of each segment's index, name bounds, id, the id's
+ * The block that ends a run: {@code format, directory of its segments, the length of each segment's index, name bounds, copies of the indexes or none, id, the id's
  * length}. Files of the first releases end after the name bounds, and those releases read no further.
+ *
+ * @param copiesAt where the copies of the indexes start in the root, if it has them. They save a read of the store a round trip.
  */
-record Root(BlockIndex segments, int[] indexLengths, NameBounds names) {
+record Root(BlockIndex segments, int[] indexLengths, NameBounds names, OptionalInt copiesAt) {
     static final int FORMAT = 2;
 
     static Root decode(SstFile run, byte[] bytes) {
@@ -29,7 +35,11 @@ record Root(BlockIndex segments, int[] indexLengths, NameBounds names) {
                 throw new MalformedException("segment " + segment + " is shorter than its index");
             }
         }
-        return new Root(segments, indexLengths, NameBounds.decode(in));
+        NameBounds names = NameBounds.decode(in);
+        long copiedBytes = in.remaining() == 0 ? 0 : (long) in.remaining() - Integer.BYTES - idLength(bytes);
+        boolean hasCopies =
+                copiedBytes == Arrays.stream(indexLengths).asLongStream().sum();
+        return new Root(segments, indexLengths, names, hasCopies ? OptionalInt.of(in.position()) : OptionalInt.empty());
     }
 
     static void writeId(String id, ByteWriter root) {
@@ -50,10 +60,28 @@ record Root(BlockIndex segments, int[] indexLengths, NameBounds names) {
 
     private static Optional<String> idIn(byte[] root) {
         int end = root.length - 2 * Integer.BYTES;
-        int length = end < 0 ? 0 : new ByteReader(root, end, Integer.BYTES).readInt();
+        int length = idLength(root);
         return length > 0 && length <= end
                 ? Optional.of(new String(root, end - length, length, StandardCharsets.UTF_8))
                 : Optional.empty();
+    }
+
+    private static int idLength(byte[] root) {
+        int at = root.length - 2 * Integer.BYTES;
+        return at < 0 ? 0 : new ByteReader(root, at, Integer.BYTES).readInt();
+    }
+
+    /** Each segment's index, from the bytes that this root was decoded from; or none. */
+    List<Index> copiedIndexes(SstFile run, byte[] bytes) {
+        List<Index> indexes = new ArrayList<>();
+        int offset = copiesAt.orElse(0);
+        for (int segment = 0; copiesAt.isPresent() && segment < indexLengths.length; segment++) {
+            long position = indexOf(segment).position();
+            Block block = BlockFormat.read(bytes, offset, indexLengths[segment], run.id(), position);
+            indexes.add(Index.decode(block, segments.position(segment), position));
+            offset += indexLengths[segment];
+        }
+        return indexes;
     }
 
     Extent indexOf(int segment) {

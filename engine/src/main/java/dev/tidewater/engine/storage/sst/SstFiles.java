@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -107,7 +108,12 @@ public final class SstFiles {
      * @param nearby whether to give no pages rather than read a block that is neither on the disk nor in the cache
      */
     public List<Page> load(List<SstView> newestFirst, PageQuery query, boolean nearby) throws IOException {
-        return loadFrom(readersOf(layersOf(query, newestFirst), nearby), query);
+        return loadFrom(readersOf(layersOf(query, newestFirst), nearby), query, Optional.empty());
+    }
+
+    /** As {@link #load}, from anywhere. It asks the store for all layers at once, so the wait does not grow with their number. */
+    public List<Page> loadSideBySide(List<SstView> newestFirst, PageQuery query, Tasks tasks) throws IOException {
+        return loadFrom(readersOf(layersOf(query, newestFirst), false), query, Optional.of(tasks));
     }
 
     /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
@@ -125,7 +131,7 @@ public final class SstFiles {
                 }
                 used.add(reader);
             }
-            return loadFrom(used, query);
+            return loadFrom(used, query, Optional.empty());
         }
     }
 
@@ -133,7 +139,8 @@ public final class SstFiles {
         return new LoadBatch();
     }
 
-    private List<Page> loadFrom(List<SstReader> readers, PageQuery query) throws IOException {
+    private List<Page> loadFrom(List<SstReader> readers, PageQuery query, Optional<Tasks> sideBySide)
+            throws IOException {
         try {
             List<Page> pages = new ArrayList<>();
             if (!areLocal(readers)) {
@@ -143,6 +150,9 @@ public final class SstFiles {
                     .filter(page -> query.isAnsweredBy(page.from(), page.until()))
                     .findFirst();
             saved.ifPresent(pages::remove);
+            if (saved.isEmpty() && sideBySide.isPresent()) {
+                LayerPrefetch.run(readers, query, sideBySide.get());
+            }
             Page answer = saved.isPresent() ? saved.get() : readFrom(readers, query);
             boolean isScan = saved.isEmpty() && !query.backward();
             pages.addAll(0, isScan ? answer.cut(SCAN_PAGE_BYTES) : List.of(answer));

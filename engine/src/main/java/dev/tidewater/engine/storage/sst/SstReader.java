@@ -67,10 +67,26 @@ final class SstReader {
         Extent extent = SstFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
         return cached(place, () -> {
-            Root root = copies.read(layer, extent, bytes -> Root.decode(run, bytes));
+            Root root = copies.read(layer, extent, this::decodeRoot);
             cache.put(place, root, root.memoryBytes());
             return root;
         });
+    }
+
+    /** A root that comes from the store brings the indexes along, if it can. */
+    private Root decodeRoot(byte[] bytes) {
+        Root root = Root.decode(layer.run(), bytes);
+        List<Index> indexes = isLocal() ? List.of() : root.copiedIndexes(layer.run(), bytes);
+        Parts needed = root.segments().partsOf(layer.slice());
+        for (int segment = needed.from(); segment < Math.min(needed.until(), indexes.size()); segment++) {
+            Index index = indexes.get(segment);
+            cache.put(placeOf(root.indexOf(segment).position(), Index.class), index, index.memoryBytes());
+        }
+        return root;
+    }
+
+    boolean isLocal() {
+        return copies.isLocal(layer);
     }
 
     private Index findIndex(Root root, int segment) throws IOException {

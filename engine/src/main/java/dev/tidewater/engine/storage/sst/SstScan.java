@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class SstScan extends CellSource {
     private static final int READ_BYTES = 256 << 10;
 
+    /** More than a usual segment. */
+    private static final int STORE_READ_BYTES = 2 << 20;
+
     private final SstReader reader;
     private final BooleanSupplier cancelled;
     private final Slice slice;
@@ -121,7 +124,8 @@ final class SstScan extends CellSource {
         }
         while (fetched.isEmpty()) {
             if (blocks != null && !blocksLeft.isEmpty()) {
-                fetched.addAll(reader.uncachedBlocks(blocks, blocksLeft, READ_BYTES));
+                fetched.addAll(
+                        reader.uncachedBlocks(blocks, blocksLeft, reader.isLocal() ? READ_BYTES : STORE_READ_BYTES));
                 blocksLeft = blocksLeft.skip(fetched.size());
             } else if (!segmentsLeft.isEmpty()) {
                 blocks = reader.uncachedIndex(root, segmentsLeft.from()).blocks();

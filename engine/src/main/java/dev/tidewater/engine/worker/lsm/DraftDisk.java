@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that remembers checksums of what is written to new runs. Between writing and uploading, the disk has the only
@@ -25,6 +25,8 @@ final class DraftDisk implements Disk {
     }
 
     private record Piece(long position, int length, long checksum) {}
+
+    private static final int MOST_OPEN_PIECES = 8;
 
     private final Disk disk;
     private final Pace pace;
@@ -99,8 +101,9 @@ final class DraftDisk implements Disk {
     final class Checked implements Disk {
         private final TreeMap<Long, Piece> pieces = new TreeMap<>();
         private volatile boolean damaged;
-        private @Nullable Piece current;
-        private byte[] currentBytes = new byte[0];
+
+        /** Least recently read first. */
+        private final LinkedHashMap<Piece, byte[]> open = new LinkedHashMap<>();
 
         boolean isDamaged() {
             return damaged;
@@ -134,14 +137,18 @@ final class DraftDisk implements Disk {
             return disk.list();
         }
 
-        /** An upload reads in order, and in far smaller steps than were written. */
+        /** An upload reads each of a few parts in order, and in far smaller steps than were written. The parts share one pace. */
         private synchronized byte[] contentOf(String name, Piece piece) throws IOException {
-            if (!piece.equals(current)) {
+            byte[] bytes = open.get(piece);
+            if (bytes == null) {
                 pace.await(piece.length());
-                currentBytes = verified(name, piece);
-                current = piece;
+                bytes = verified(name, piece);
             }
-            return currentBytes;
+            open.putLast(piece, bytes);
+            if (open.size() > MOST_OPEN_PIECES) {
+                open.pollFirstEntry();
+            }
+            return bytes;
         }
 
         private byte[] verified(String name, Piece piece) throws IOException {

@@ -5,6 +5,8 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
@@ -32,6 +34,7 @@ public final class LocalSstFiles {
     private final Ports ports;
     private final String instance;
     private final Term term;
+    private final FeatureGate features;
     private final UploadPace uploadPace;
     private final DraftDisk disk;
     private final SstFiles files;
@@ -46,7 +49,8 @@ public final class LocalSstFiles {
     private boolean detachesSavepoint;
     private boolean closed;
 
-    public LocalSstFiles(Ports ports, Settings settings, String instance, Term term) {
+    public LocalSstFiles(Ports ports, Settings settings, String instance, Term term, FeatureGate features) {
+        this.features = features;
         this.ports = ports;
         this.instance = instance;
         this.term = term;
@@ -193,7 +197,8 @@ public final class LocalSstFiles {
         unsettled.add(first);
         List<SstDraft.File> drafts = new ArrayList<>();
         for (ColumnFamily family : families) {
-            String name = new SstName(owner, term, nextNumber++).toString();
+            SstName next = new SstName(owner, term, nextNumber++);
+            String name = features.has(Feature.SCATTERED_NAMES) ? next.scattered() : next.toString();
             hold(name);
             drafts.add(new SstDraft.File(name, family, disk.track(name)));
         }

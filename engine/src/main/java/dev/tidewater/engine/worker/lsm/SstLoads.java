@@ -91,10 +91,14 @@ public final class SstLoads {
     /** A read that fails is made again by itself, so that its failure is its own. */
     private void readAnywhere(Load load) {
         waitingForStore++;
-        ports.tasks().submit(Tasks.Kind.REMOTE_READ, () -> files.load(load.layers(), load.query(), false), result -> {
-            waitingForStore--;
-            load.then().accept(result);
-        });
+        ports.tasks()
+                .submit(
+                        Tasks.Kind.REMOTE_READ,
+                        () -> files.loadSideBySide(load.layers(), load.query(), ports.tasks()),
+                        result -> {
+                            waitingForStore--;
+                            load.then().accept(result);
+                        });
     }
 
     private List<List<Page>> readNearby(List<Load> loads) throws IOException {

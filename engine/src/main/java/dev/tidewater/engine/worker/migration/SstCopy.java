@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.migration;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Grant.Source;
@@ -12,6 +13,7 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstFiles.Extent;
 import dev.tidewater.engine.storage.sst.SstGaps;
+import dev.tidewater.engine.storage.sst.SstVerifier;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.io.IOException;
@@ -43,6 +45,11 @@ final class SstCopy {
     /** A request to the store costs about as much as a chunk's bytes do. */
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
 
+    /** From the store, pieces grow with the rate, to 4 MiB by default. A low rate still gets small ones, which come evenly. */
+    private static final int MAX_CHUNKS_PER_REQUEST = 16;
+
+    private static final int REQUESTS_PER_SECOND = 25;
+
     private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
 
     private final TermContext facilities;
@@ -70,7 +77,7 @@ final class SstCopy {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
         }
-        while (!stopped && (current.isEmpty() || isAboutToHaveWorkingSet())) {
+        while (!stopped && (hasAskedForAll() || isAboutToHaveWorkingSet())) {
             Optional<SstView> next = missing()
                     .filter(layer ->
                             !facilities.shelf().isBeingDeleted(layer.run().name()))
@@ -78,7 +85,7 @@ final class SstCopy {
                             current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
                     .findFirst()
                     .filter(layer ->
-                            current.isEmpty() || (current.size() < MAX_AWAITED_LAYERS && restore.awaits(layer)));
+                            current.size() < MAX_AWAITED_LAYERS && (hasAskedForAll() || restore.awaits(layer)));
             if (next.isEmpty()) {
                 return;
             }
@@ -111,6 +118,11 @@ final class SstCopy {
 
     Optional<String> problem() {
         return backoff.problem().map(why -> "cannot copy a run: " + why);
+    }
+
+    /** The next layer then begins, so that the link is not idle while its root is on its way. */
+    private boolean hasAskedForAll() {
+        return current.stream().allMatch(copy -> copy.hasAskedForAll);
     }
 
     private Stream<SstView> missing() {
@@ -160,6 +172,7 @@ final class SstCopy {
         private int inFlight;
         private long copiedBytes;
         private boolean lacksRoot;
+        private boolean hasAskedForAll;
         private boolean ended;
 
         LayerCopy(SstView layer) {
@@ -310,7 +323,9 @@ final class SstCopy {
         private void fromStore(Extent piece, Sequel sequel) {
             facilities.ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
             facilities.tally().twinReads++;
-            write(piece, sequel, () -> facilities.ports().store().read(name, piece.position(), piece.length()), why -> {
+            ObjectStore store = facilities.ports().store();
+            SstVerifier.Copy stored = isLostWorkingSet() ? store::read : store::readInBulk;
+            write(piece, sequel, () -> stored.read(name, piece.position(), piece.length()), why -> {
                 lacking.clear();
                 backoff.retry(why, () -> attempt(piece, sequel));
             });
@@ -356,11 +371,30 @@ final class SstCopy {
         private void copyMore() {
             int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
-                copy(toCopy.removeFirst(), bytes -> List.of());
+                copy(
+                        holder().isPresent() || isLostWorkingSet() ? toCopy.removeFirst() : nextForStore(),
+                        bytes -> List.of());
             }
             if (inFlight == 0) {
                 finish();
+            } else if (toCopy.isEmpty() && !hasAskedForAll) {
+                hasAskedForAll = true;
+                resume();
             }
+        }
+
+        private Extent nextForStore() {
+            long most = Math.min(
+                    facilities.pacer().recentBytesPerSecond() / REQUESTS_PER_SECOND,
+                    (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
+            Extent piece = toCopy.removeFirst();
+            while (!toCopy.isEmpty()
+                    && toCopy.getFirst().position() == piece.position() + piece.length()
+                    && piece.length() + (long) toCopy.getFirst().length() <= most) {
+                piece = new Extent(
+                        piece.position(), piece.length() + toCopy.removeFirst().length());
+            }
+            return piece;
         }
 
         private void finish() {

@@ -35,13 +35,14 @@ public record TermContext(
             JobTopology layout,
             Admission admission,
             RpcEndpoint exchange) {
-        LocalSstFiles shelf = new LocalSstFiles(ports, settings, layout.instance(), admission.term());
+        FeatureGate features = new FeatureGate(layout.featureLevel());
+        LocalSstFiles shelf = new LocalSstFiles(ports, settings, layout.instance(), admission.term(), features);
         return new TermContext(
                 ports,
                 settings,
                 layout.instance(),
                 admission,
-                new FeatureGate(layout.featureLevel()),
+                features,
                 exchange,
                 new CacheBudget(settings.cacheBytes()),
                 shelf,

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
+import dev.tidewater.engine.protocol.OutputDoubt.Kind;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -17,6 +20,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What reads cost and how much they say. {@link RunModelTest} checks that what they say is true. */
@@ -30,13 +36,13 @@ class SstFilesTest {
     private final Random random = new Random(1);
 
     @Test
-    void aColdReadCostsRootIndexAndBlockAndIsThenCached() throws IOException {
+    void aColdReadCostsRootAndBlockAndIsThenCached() throws IOException {
         List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
         files.forget("history");
         for (int round = 0; round < 2; round++) {
             Page page = files.read(layers, Cells.point("key-7", Cells.name("slots", 500)));
             assertThat(Cells.describe(page)).hasSize(1);
-            assertThat(files.storeReads()).isEqualTo(3);
+            assertThat(files.storeReads()).isEqualTo(2);
         }
     }
 
@@ -68,6 +74,45 @@ class SstFilesTest {
         assertThatIOException()
                 .isThrownBy(() -> files.scan(new SstView(wanted, Slice.ALL), _ -> true))
                 .withMessageContaining("it is a copy of other, not of wanted");
+    }
+
+    @Test
+    void aWholeKeyFromTheStoreTakesOneRequestForEachLayerAndAllAtOnce() throws IOException {
+        SstFiles usual = new SstFiles(disk, store, 4096, 8 << 20);
+        List<SstView> layers = new ArrayList<>();
+        for (String name : List.of("a", "b", "c")) {
+            List<byte[]> groups = IntStream.range(0, KEYS)
+                    .mapToObj(key -> Cells.group("key-" + key, randomCells("slots", SLOTS)))
+                    .toList();
+            layers.add(SstView.of(
+                    usual.fold(name, ColumnFamily.ENTRIES, Slice.ALL, groups).orElseThrow()));
+            store.upload(name, disk, layers.getLast().run().size());
+            usual.forget(name);
+        }
+        AtomicLong together = new AtomicLong();
+        Tasks counting = new Tasks() {
+            @Override
+            public void runSideBySide(List<Runnable> reads) {
+                long before = usual.storeReads();
+                reads.forEach(Runnable::run);
+                together.addAndGet(usual.storeReads() - before);
+            }
+
+            @Override
+            public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+                throw new UnsupportedOperationException();
+            }
+        };
+
+        for (int key = 0; key < 10; key++) {
+            usual.loadSideBySide(
+                    layers, Cells.restOfState("key-" + key, CellNames.startOf("slots"), 1 << 20), counting);
+        }
+
+        assertThat(usual.storeReads())
+                .as("a root and ten keys of each layer")
+                .isEqualTo(3 * 11)
+                .isEqualTo(together.get());
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -84,7 +85,7 @@ final class AgingRange implements Tasks {
         };
         this.ports = new Ports(loop, null, null, this, disk, store, new Random(1));
         this.settings = withFilesOf(fileBytes);
-        this.shelf = new LocalSstFiles(ports, settings, "job", new Term(1));
+        this.shelf = new LocalSstFiles(ports, settings, "job", new Term(1), new FeatureGate(0));
         this.slots = slots;
         begin(Checkpoint.empty(new Epoch(1), Range.whole(0), 0));
         IntStream.range(0, meterCount).forEach(_ -> meters.add(new TreeMap<>()));

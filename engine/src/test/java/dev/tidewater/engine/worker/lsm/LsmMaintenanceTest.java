@@ -14,6 +14,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -57,7 +58,7 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
     private final List<Runnable> longMerges = new ArrayList<>();
     private final TermCounters tally = new TermCounters();
     private final Ports ports = new Ports(this, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final LocalSstFiles shelf = new LocalSstFiles(ports, SETTINGS, "job", new Term(1));
+    private final LocalSstFiles shelf = new LocalSstFiles(ports, SETTINGS, "job", new Term(1), new FeatureGate(0));
     private final RangeManifest lineage = new RangeManifest(
             Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
             new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),

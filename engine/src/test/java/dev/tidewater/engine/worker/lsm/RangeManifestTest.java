@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
@@ -30,7 +31,8 @@ import org.junit.jupiter.api.Test;
 class RangeManifestTest implements Tasks {
     private final ManualLoop loop = new ManualLoop();
     private final Ports ports = new Ports(loop, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final LocalSstFiles shelf = new LocalSstFiles(ports, Settings.DEFAULTS, "job", new Term(1));
+    private final LocalSstFiles shelf =
+            new LocalSstFiles(ports, Settings.DEFAULTS, "job", new Term(1), new FeatureGate(0));
     private final RangeManifest lineage = new RangeManifest(
             Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
             new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
