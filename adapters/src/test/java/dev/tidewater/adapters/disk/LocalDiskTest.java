@@ -95,4 +95,16 @@ class LocalDiskTest {
         Thread.ofPlatform().start(task);
         return task;
     }
+
+    @Test
+    void aBudgetCountsEarlierFilesAndWhatIsWrittenButNoHoles() throws IOException {
+        disk.write("earlier", 0, new byte[100], 100);
+        try (LocalDisk limited = new LocalDisk(directory.resolve("disk"), 1000)) {
+            limited.write("sparse", 1 << 20, new byte[30], 30);
+            assertThat(limited.usage().orElseThrow().freeBytes()).isEqualTo(870);
+
+            limited.delete("earlier");
+            assertThat(limited.usage().orElseThrow().freeBytes()).isEqualTo(970);
+        }
+    }
 }

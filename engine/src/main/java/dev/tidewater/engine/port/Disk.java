@@ -2,6 +2,8 @@ package dev.tidewater.engine.port;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** A worker's own files. They are only a cache: nothing is synced, and nothing is trusted without its checksum. */
 public interface Disk {
@@ -15,4 +17,15 @@ public interface Disk {
     void delete(String name) throws IOException;
 
     List<String> list() throws IOException;
+
+    /** Empty for a disk with no limit. */
+    default Optional<Usage> usage() throws IOException {
+        return Optional.empty();
+    }
+
+    /**
+     * @param freeBytes negative if it is over its budget
+     * @param fileBytes the room that each file takes, or a little more
+     */
+    record Usage(long freeBytes, Map<String, Long> fileBytes) {}
 }

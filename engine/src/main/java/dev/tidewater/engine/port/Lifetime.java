@@ -133,6 +133,11 @@ public final class Lifetime {
         }
 
         @Override
+        public Optional<Usage> usage() throws IOException {
+            return outer.disk().usage();
+        }
+
+        @Override
         public List<String> list() throws IOException {
             return outer.disk().list();
         }

@@ -12,6 +12,8 @@ import java.util.List;
  * @param twinReads journal spans and pieces of runs read from Kafka or the store because no old owner could give them
  * @param late for each stage that has had any
  * @param stoppingMisses the misses for which a whole range had to wait
+ * @param diskCapacityBytes how much state its disk can hold; zero if that is not known
+ * @param storeOnlyBytes the state for which its disk has no room
  */
 public record Counters(
         @Field(1) long events,
@@ -27,8 +29,10 @@ public record Counters(
         @Field(11) long twinReads,
         @Field(12) long cacheBytes,
         @Field(13) List<Late> late,
-        @Field(value = 280, optional = true) long stoppingMisses) {
-    public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0);
+        @Field(value = 280, optional = true) long stoppingMisses,
+        @Field(value = 331, optional = true) long diskCapacityBytes,
+        @Field(value = 332, optional = true) long storeOnlyBytes) {
+    public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, 0, 0);
 
     /** How many events a stage has sent to its topic for late ones. */
     public record Late(@Field(1) String stage, @Field(2) long events) {}

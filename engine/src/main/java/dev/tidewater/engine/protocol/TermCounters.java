@@ -24,7 +24,7 @@ public final class TermCounters {
         lateByStage.merge(stage, 1L, Long::sum);
     }
 
-    public Counters toCounters(long cacheBytes) {
+    public Counters toCounters(long cacheBytes, long diskCapacityBytes, long storeOnlyBytes) {
         return new Counters(
                 events,
                 deadLetters,
@@ -41,6 +41,8 @@ public final class TermCounters {
                 lateByStage.entrySet().stream()
                         .map(stage -> new Counters.Late(stage.getKey(), stage.getValue()))
                         .toList(),
-                stoppingMisses);
+                stoppingMisses,
+                diskCapacityBytes,
+                storeOnlyBytes);
     }
 }

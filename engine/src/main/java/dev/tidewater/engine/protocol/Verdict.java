@@ -30,7 +30,9 @@ public sealed interface Verdict {
             @Field(1) int workers,
             @Field(2) int missingWorkers,
             @Field(3) int movedRanges,
-            @Field(4) List<Move> moves) implements Verdict {}
+            @Field(4) List<Move> moves,
+            @Field(333) List<String> warnings)
+            implements Verdict {}
 
     /** Keys that get a new epoch. Those that stay on their worker, in a range with new bounds, move no bytes. */
     record Move(

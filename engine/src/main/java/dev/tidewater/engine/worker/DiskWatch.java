@@ -72,6 +72,11 @@ final class DiskWatch implements Disk {
         return names;
     }
 
+    @Override
+    public Optional<Usage> usage() throws IOException {
+        return disk.usage();
+    }
+
     private void probeIfInDoubt() {
         long bytes = refusedBytes.get();
         if (bytes == 0) {

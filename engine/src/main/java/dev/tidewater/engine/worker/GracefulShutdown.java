@@ -13,6 +13,9 @@ public final class GracefulShutdown {
     /** Several times what a standby controller needs to take over. */
     private static final int TIMEOUTS_WITHOUT_CONTROLLER = 10;
 
+    /** A peer is far quicker than the store, so it serves for 15 s by default. That is within the shortest notice of a spot machine. */
+    private static final int TIMEOUTS_BEFORE_EARLY_EXIT = 10;
+
     private static final Duration TIME_TO_PUBLISH = Duration.ofMillis(1_500);
 
     /** Why the worker may exit now. */
@@ -28,6 +31,7 @@ public final class GracefulShutdown {
     private final Loop loop;
     private final Settings settings;
     private final WorkerTerm term;
+    private final EarlyExit earlyExit;
     private final Consumer<Outcome> then;
     private final long startNanos;
     private final long deadlineNanos;
@@ -38,6 +42,7 @@ public final class GracefulShutdown {
         this.loop = loop;
         this.settings = settings;
         this.term = term;
+        this.earlyExit = term.earlyExit();
         this.then = then;
         this.startNanos = loop.nanos();
         this.deadlineNanos = startNanos + patience.toNanos();
@@ -56,6 +61,10 @@ public final class GracefulShutdown {
                         * settings.failureTimeout().toNanos()) {
             giveUp(Outcome.NO_CONTROLLER);
         } else {
+            if (loop.nanos() - startNanos
+                    >= TIMEOUTS_BEFORE_EARLY_EXIT * settings.failureTimeout().toNanos()) {
+                earlyExit.ifPossible(() -> giveUp(Outcome.DRAINED));
+            }
             loop.schedule(settings.tickInterval(), this::watch);
         }
     }

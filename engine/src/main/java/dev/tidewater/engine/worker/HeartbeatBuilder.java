@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.commit.TermOutputs;
+import dev.tidewater.engine.worker.lsm.DiskCache;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.TroubleLog;
 import dev.tidewater.engine.worker.migration.TermContext;
@@ -93,6 +94,7 @@ final class HeartbeatBuilder {
                 .toList();
         TermOutputs outputs = committer.outputs();
         List<PendingOutputs> pending = outputs.unloggedPending();
+        DiskCache disk = facilities.shelf().cache();
         return new Report(
                 stance.get(),
                 committer.restatement(),
@@ -102,7 +104,9 @@ final class HeartbeatBuilder {
                         .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
-                facilities.tally().toCounters(facilities.memory().usedBytes()),
+                facilities
+                        .tally()
+                        .toCounters(facilities.memory().usedBytes(), disk.capacityBytes(), disk.leftOutBytes()),
                 problems.get(),
                 vitals,
                 workshop.skips().skippedTimers(),

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class StoreRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
 
-    /** The disk counts as full once it has refused a write before each of so many notices in a row. */
+    /** The disk counts as full once it has refused a write, or lacked room for state, before each of so many notices in a row. */
     private static final int NOTICES_UNTIL_FULL = 3;
 
     private final Ports ports;
@@ -45,7 +45,8 @@ final class StoreRepairer {
     private final Set<String> leftovers;
     private final Deque<SstFile> waiting = new ArrayDeque<>();
     private List<Damage> damage = List.of();
-    private boolean busy;
+    private Set<String> lostNames = Set.of();
+    private Optional<String> inRepair = Optional.empty();
     private long refusedWrites;
     private int noticesWhileFull;
 
@@ -54,6 +55,7 @@ final class StoreRepairer {
         this.blockBytes = facilities.settings().blockBytes();
         this.shelf = facilities.shelf();
         this.restatement = restatement;
+        shelf.cache().alwaysKeep(name -> lostNames.contains(name) || inRepair.equals(Optional.of(name)));
         this.leftovers = shelf.leftovers();
         this.leftovers.addAll(leftovers);
         this.leftovers.forEach(shelf::hold);
@@ -65,21 +67,22 @@ final class StoreRepairer {
                 .distinct()
                 .toList();
         long refused = shelf.refusedWrites();
-        noticesWhileFull = refused > refusedWrites ? noticesWhileFull + 1 : 0;
+        noticesWhileFull = refused > refusedWrites || shelf.cache().leftOutBytes() > 0 ? noticesWhileFull + 1 : 0;
         refusedWrites = refused;
         // The reading can take hours, for which a disk that stays full would hold up its ranges.
         if (lost.isEmpty() && (!scrub.unread() || noticesWhileFull >= NOTICES_UNTIL_FULL)) {
             leftovers.forEach(shelf::release);
             leftovers.clear();
         }
-        shelf.toRewrite().retainAll(lost.stream().map(SstFile::name).collect(Collectors.toSet()));
+        lostNames = lost.stream().map(SstFile::name).collect(Collectors.toSet());
+        shelf.toRewrite().retainAll(lostNames);
         waiting.clear();
-        waiting.addAll(lost);
+        lost.stream().filter(run -> !shelf.isBeingDeleted(run.name())).forEach(waiting::add);
         repairNext();
     }
 
     private void repairNext() {
-        while (!busy && !waiting.isEmpty()) {
+        while (inRepair.isEmpty() && !waiting.isEmpty()) {
             SstFile run = waiting.removeFirst();
             if (leftovers.contains(run.name()) || shelf.files().isLocal(new SstView(run, run.slice()))) {
                 repair(run);
@@ -96,7 +99,7 @@ final class StoreRepairer {
     }
 
     private void repair(SstFile run) {
-        busy = true;
+        inRepair = Optional.of(run.name());
         shelf.hold(run.name());
         SstView whole = new SstView(run, run.slice());
         List<SstView> ownParts = restatement.get().checkpoints().stream()
@@ -132,7 +135,7 @@ final class StoreRepairer {
                 }
             }
             shelf.release(run.name());
-            busy = false;
+            inRepair = Optional.empty();
             repairNext();
         });
     }

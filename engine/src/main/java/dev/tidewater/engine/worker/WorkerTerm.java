@@ -23,6 +23,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.Trust;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.time.ClockPoll;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.CallTrace;
@@ -207,6 +208,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         parts.onTick(pulse::tick);
         parts.onTick(partCopies::tick);
         parts.onTick(waiver::tick);
+        parts.onTick(() -> facilities.shelf().cache().tick(this::openLayers));
         parts.onTick(() -> workingSets.tick(bytesToMove > 0));
     }
 
@@ -315,6 +317,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     boolean holdsRanges() {
         return !ranges.isEmpty() || workshop.committer().outputs().owesSuccessors();
+    }
+
+    /** @see EarlyExit */
+    EarlyExit earlyExit() {
+        return new EarlyExit(facilities, ranges.values(), workshop.committer(), departures, guard);
     }
 
     /** @see Committer#quit */
@@ -432,6 +439,13 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private void proveItCanCommit() {
         workshop.committer().commitNow();
         workshop.committer().afterNextCommit(link::reportSoon);
+    }
+
+    private List<SstView> openLayers() {
+        return ranges.values().stream()
+                .flatMap(range -> range.whileOpen().stream())
+                .flatMap(open -> open.state().lineage().layers().stream())
+                .toList();
     }
 
     private void tickRanges() {

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -114,7 +115,10 @@ final class Planning {
                         Words.count(plan.movedRanges(), "range"),
                         Words.bytes(plan.movedBytes()),
                         Words.count(plan.workers(), "worker"),
-                        shortfall(plan.missingWorkers(), "this shows it with them all"));
+                        shortfall(plan.missingWorkers(), "this shows it with them all")
+                                + plan.warnings().stream()
+                                        .map("  ! %s%n"::formatted)
+                                        .collect(Collectors.joining()));
     }
 
     /** It does not say why: they may never have joined, or have failed or left since, or be unable to take ranges. */

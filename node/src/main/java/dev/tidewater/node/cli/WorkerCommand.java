@@ -3,7 +3,9 @@ package dev.tidewater.node.cli;
 import dev.tidewater.node.host.Node;
 import dev.tidewater.node.host.NodeConfig;
 import dev.tidewater.node.host.WorkerName;
+import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Overrides;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +46,13 @@ final class WorkerCommand implements Callable<Integer> {
     private Optional<String> zone = Optional.empty();
 
     @Option(
+            names = "--disk-bytes",
+            paramLabel = "SIZE",
+            description =
+                    "The most disk that its files may take, such as 50GiB. Other state is read from the store. Default: all that is free.")
+    private Optional<String> diskBytes = Optional.empty();
+
+    @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
             description =
@@ -70,14 +79,23 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        long budgetBytes = diskBytes.map(WorkerCommand::sizeOf).orElse(Long.MAX_VALUE);
         NodeConfig config = node.toConfig(listen);
         Node.runWorker(
                 config,
                 new WorkerName(id, machine.orElse(config.advertisedHost()), zone),
                 directory.toAbsolutePath().normalize(),
+                budgetBytes,
                 Duration.ofSeconds(Math.max(0, warmUpSeconds)),
                 drainTimeout,
                 awaitOutputs);
         return Exit.DONE.code();
+    }
+
+    private static long sizeOf(String text) {
+        return Overrides.bytes(text)
+                .filter(bytes -> bytes > 0)
+                .orElseThrow(() -> new ProblemException(
+                        "--disk-bytes " + text + ": give a size above zero, such as 512MiB or 50GiB"));
     }
 }

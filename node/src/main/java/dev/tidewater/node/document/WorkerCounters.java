@@ -17,6 +17,8 @@ public record WorkerCounters(
         long twinReads,
         long stoppingMisses,
         long cacheBytes,
+        long diskCapacityBytes,
+        long storeOnlyBytes,
         long lateEvents) {
     static WorkerCounters of(Counters counters) {
         return new WorkerCounters(
@@ -33,6 +35,8 @@ public record WorkerCounters(
                 counters.twinReads(),
                 counters.stoppingMisses(),
                 counters.cacheBytes(),
+                counters.diskCapacityBytes(),
+                counters.storeOnlyBytes(),
                 counters.late().stream().mapToLong(Counters.Late::events).sum());
     }
 }

@@ -96,12 +96,13 @@ public final class Node {
             NodeConfig config,
             WorkerName name,
             Path directory,
+            long diskBytes,
             Duration warmUp,
             Duration drainTimeout,
             boolean awaitOutputs)
             throws IOException {
         WorkerDirectory.requireApart(directory, config.store());
-        try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
+        try (WorkerDirectory disk = WorkerDirectory.take(directory, diskBytes)) {
             Node node = new Node(config, Optional.of(directory), disk::markOutOfMemory);
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,19 +51,19 @@ final class WorkerDirectory implements Disk, AutoCloseable {
     private FileChannel lock;
     private @Nullable Object lockedFile;
 
-    private WorkerDirectory(Path directory) throws IOException {
+    private WorkerDirectory(Path directory, long budgetBytes) throws IOException {
         this.directory = directory;
         this.runs = directory.resolve(RUNS);
         this.lock = takeLock();
         PrivateFiles.createOrClose(runs);
-        this.disk = new LocalDisk(runs);
+        this.disk = new LocalDisk(runs, budgetBytes);
         this.fileSystem = Files.getFileStore(runs);
     }
 
-    static WorkerDirectory take(Path directory) {
+    static WorkerDirectory take(Path directory, long budgetBytes) {
         try {
             requireNoOtherUse(directory);
-            return new WorkerDirectory(directory.toAbsolutePath());
+            return new WorkerDirectory(directory.toAbsolutePath(), budgetBytes);
         } catch (TakenException e) {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
         } catch (IOException e) {
@@ -163,6 +164,11 @@ final class WorkerDirectory implements Disk, AutoCloseable {
     public List<String> list() throws IOException {
         remakeIfGone();
         return disk.list();
+    }
+
+    @Override
+    public Optional<Usage> usage() throws IOException {
+        return disk.usage();
     }
 
     @Override

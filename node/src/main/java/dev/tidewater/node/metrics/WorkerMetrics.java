@@ -59,6 +59,11 @@ final class WorkerMetrics {
         sheet.counter(
                 "twin_reads", "Reads of Kafka or the store for what no old owner could give.", counters.twinReads());
         sheet.gauge("cache_bytes", "Memory that holds state.", counters.cacheBytes());
+        sheet.gauge("disk_capacity_bytes", "How much state the disk can hold.", counters.diskCapacityBytes());
+        sheet.gauge(
+                "store_only_bytes",
+                "State that is read from the store, since the disk has no room for it.",
+                counters.storeOnlyBytes());
     }
 
     private static void writeRanges(List<RangeStatus> all, Sheet sheet) {

@@ -55,11 +55,20 @@ public final class Overrides {
 
     /** Empty unless it is like {@code 20ms} or {@code 10m}, and under 292 years. */
     public static Optional<Duration> duration(String text) {
+        return inUnits(text, NANOS).map(Duration::ofNanos);
+    }
+
+    /** Empty unless it is like {@code 4096} or {@code 512MiB}. */
+    public static Optional<Long> bytes(String text) {
+        return inUnits(text, BYTES);
+    }
+
+    private static Optional<Long> inUnits(String text, Map<String, Long> units) {
         Matcher parts = QUANTITY.matcher(text);
-        Long unit = parts.matches() ? NANOS.get(parts.group(2)) : null;
+        Long unit = parts.matches() ? units.get(parts.group(2)) : null;
         return unit == null || Long.parseLong(parts.group(1)) > Long.MAX_VALUE / unit
                 ? Optional.empty()
-                : Optional.of(Duration.ofNanos(Long.parseLong(parts.group(1)) * unit));
+                : Optional.of(Long.parseLong(parts.group(1)) * unit);
     }
 
     private static Object parse(String name, String text, Class<?> type) {

@@ -53,8 +53,8 @@ class ConsolePageIT {
                 this::refusal);
         server.add(Console.routes(samples -> job.map(it -> Result.ok(it.observe(samples)))
                 .orElseGet(() -> Result.failed(Result.Fault.UNAVAILABLE, "no controller leads"))));
-        server.add(List.of(
-                Route.post("/v1/rescale", Route.Access.OPERATE, _ -> Response.ok(new Preview(9, 1, 0, 0, List.of())))));
+        server.add(List.of(Route.post(
+                "/v1/rescale", Route.Access.OPERATE, _ -> Response.ok(new Preview(9, 1, 0, 0, List.of(), List.of())))));
     }
 
     @AfterEach

@@ -78,7 +78,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
     private Counters counters() {
         TermCounters tally = new TermCounters();
         trouble.ifPresent(_ -> tally.countLate("in"));
-        return tally.toCounters(0);
+        return tally.toCounters(0, 0, 0);
     }
 
     private RangeStatus range(int partition, long rate, long bytesLeft) {

@@ -25,21 +25,22 @@ class WorkerDirectoryTest {
     @Test
     void aWriteMakesADeletedDirectoryAgainAndLocksIt() throws IOException {
         Path directory = parent.resolve("w1");
-        try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
+        try (WorkerDirectory disk = WorkerDirectory.take(directory, Long.MAX_VALUE)) {
             deleteUnused(directory);
 
             disk.write("a", 0, BYTES, 3);
 
             assertThat(directory.resolve("runs/a")).hasBinaryContent(BYTES);
             // Within one process, this is how a lock that is held shows.
-            assertThatThrownBy(() -> WorkerDirectory.take(directory)).isInstanceOf(OverlappingFileLockException.class);
+            assertThatThrownBy(() -> WorkerDirectory.take(directory, Long.MAX_VALUE))
+                    .isInstanceOf(OverlappingFileLockException.class);
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theNextProcessKnowsWhetherTheLastRanOutOfMemory(boolean ranOut) throws IOException {
-        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+        try (WorkerDirectory disk = WorkerDirectory.take(parent, Long.MAX_VALUE)) {
             ByteBuffer memory = disk.mapLastCall();
             new CallTrace(memory).beginTerm("instance", "build", 1);
             // As it does when it enters a call for a record.
@@ -49,7 +50,7 @@ class WorkerDirectoryTest {
             }
         }
 
-        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+        try (WorkerDirectory disk = WorkerDirectory.take(parent, Long.MAX_VALUE)) {
             assertThat(new CallTrace(disk.mapLastCall()).lastCall("build"))
                     .map(LastCall::exhausted)
                     .contains(ranOut);
@@ -62,19 +63,19 @@ class WorkerDirectoryTest {
     void aDirectoryInWhichSomebodyElseKeepsFilesIsRefused(String part) throws IOException {
         Files.write(Files.createDirectory(parent.resolve(part)).resolve("notes.txt"), BYTES);
 
-        assertThatThrownBy(() -> WorkerDirectory.take(parent)).hasMessageContaining("another --dir");
+        assertThatThrownBy(() -> WorkerDirectory.take(parent, Long.MAX_VALUE)).hasMessageContaining("another --dir");
         assertThat(parent.resolve("lock")).doesNotExist();
     }
 
     @Test
     void aWorkersOwnFilesAreTakenOverUnlessAStoreHasBeenPutAmongThem() throws IOException {
-        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+        try (WorkerDirectory disk = WorkerDirectory.take(parent, Long.MAX_VALUE)) {
             disk.write("savepoint.a.t1.r1.run", 0, BYTES, 3);
         }
-        WorkerDirectory.take(parent).close();
+        WorkerDirectory.take(parent, Long.MAX_VALUE).close();
         Files.write(parent.resolve("runs/savepoint.a.manifest"), BYTES);
 
-        assertThatThrownBy(() -> WorkerDirectory.take(parent)).hasMessageContaining("another --dir");
+        assertThatThrownBy(() -> WorkerDirectory.take(parent, Long.MAX_VALUE)).hasMessageContaining("another --dir");
     }
 
     @Test
@@ -91,7 +92,7 @@ class WorkerDirectoryTest {
     /** A worker lists its files before each term, and would otherwise never join again. */
     @Test
     void aDeletedDirectoryIsListedAsEmpty() throws IOException {
-        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+        try (WorkerDirectory disk = WorkerDirectory.take(parent, Long.MAX_VALUE)) {
             Files.delete(parent.resolve("runs"));
 
             assertThat(disk.list()).isEmpty();
@@ -104,7 +105,7 @@ class WorkerDirectoryTest {
         assumeTrue(Files.isWritable(memory) && !Files.getFileStore(memory).equals(Files.getFileStore(parent)));
         Path volume = Files.createTempDirectory(memory, "tidewater-");
         Path mountPoint = Files.createSymbolicLink(parent.resolve("mount"), volume);
-        try (WorkerDirectory disk = WorkerDirectory.take(mountPoint)) {
+        try (WorkerDirectory disk = WorkerDirectory.take(mountPoint, Long.MAX_VALUE)) {
             Files.delete(mountPoint);
             Files.createDirectory(mountPoint);
 

@@ -171,7 +171,7 @@ class ApiServerTest {
     void answersADryRunWithItsMovesAndGivesNoCommand() {
         Preview.Move move = new Preview.Move(Range.whole(3).toString(), Optional.of("w1"), "w2", 70);
 
-        assertThat(remote.previewRescale(2)).isEqualTo(new Preview(2, 0, 1, 70, List.of(move)));
+        assertThat(remote.previewRescale(2)).isEqualTo(new Preview(2, 0, 1, 70, List.of(move), List.of()));
         assertThat(remote.previewRepartition(new Repartition("split", Optional.empty()))
                         .moves())
                 .containsExactly(move);
@@ -348,7 +348,7 @@ class ApiServerTest {
         @Override
         public Result<Verdict> preview(Command command) {
             Verdict.Move move = new Verdict.Move(Range.whole(3), Optional.of("w1"), "w2", 70);
-            return Result.ok(new Verdict.Foreseen(2, 0, 1, List.of(move)));
+            return Result.ok(new Verdict.Foreseen(2, 0, 1, List.of(move), List.of()));
         }
 
         @Override

@@ -6,11 +6,14 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Amounts;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Dry runs. A rescale is shown as it will be once all its workers have joined. */
@@ -58,7 +61,29 @@ final class DryRun {
                 change.workers().size(),
                 missing,
                 changed.size(),
-                changed.stream().flatMap(this::movesInto).toList());
+                changed.stream().flatMap(this::movesInto).toList(),
+                disksTooSmall(change));
+    }
+
+    private List<String> disksTooSmall(Proposal.Change change) {
+        Map<Term, Long> bytes = new TreeMap<>();
+        for (Placement placement : change.layout()) {
+            state.currentIn(placement.range())
+                    .forEach(earlier -> bytes.merge(
+                            placement.owner(),
+                            holdings.bytesOf(earlier, placement.range().slice()),
+                            Long::sum));
+        }
+        List<String> warnings = new ArrayList<>();
+        bytes.forEach((worker, needed) -> {
+            long capacity = holdings.diskCapacityOf(worker);
+            if (capacity > 0 && needed > capacity) {
+                warnings.add(
+                        "%s would have %s of state, but its disk holds %s. It would read the rest from the store, which is slower."
+                                .formatted(nameOf(worker), Amounts.bytes(needed), Amounts.bytes(capacity)));
+            }
+        });
+        return warnings;
     }
 
     private Stream<Verdict.Move> movesInto(Placement placement) {

@@ -56,6 +56,13 @@ final class Holdings {
                 ((double) holdingOf(tenure).bytes() * whole.intersect(slice).width() / whole.width());
     }
 
+    /** Zero if it has not said. */
+    long diskCapacityOf(Term worker) {
+        return roster.reportOf(worker)
+                .map(report -> report.counters().diskCapacityBytes())
+                .orElse(0L);
+    }
+
     /** Of all keys. Unlike bytes, which rise and fall with snapshots and merges, this can be held against the minimum. */
     double shareMovedBy(List<ControlEvent.Move> moves) {
         long hashes = moves.stream()

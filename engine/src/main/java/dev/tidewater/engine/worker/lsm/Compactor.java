@@ -143,7 +143,7 @@ final class Compactor {
 
     private List<Piece> purgesIfDue() {
         List<SstView> layers = lineage.layers(family);
-        if (!layers.stream().allMatch(this::isAtHand)) {
+        if (!layers.stream().allMatch(shelf::isInPlace)) {
             return List.of();
         }
         deadBytes.look(layers);
@@ -166,7 +166,7 @@ final class Compactor {
     private boolean mustBeRewritten(SstView layer) {
         return ((shelf.detachesSavepoint() && SavepointId.anyOwns(layer.run()))
                         || shelf.toRewrite().contains(layer.run().name()))
-                && isAtHand(layer);
+                && shelf.isInPlace(layer);
     }
 
     /** No deletion is dropped above a working set, which may also have the deleted entries itself. */
@@ -176,11 +176,7 @@ final class Compactor {
     }
 
     private boolean mayMerge(SstView layer) {
-        return !lineage.barsMerges(layer) && isAtHand(layer);
-    }
-
-    private boolean isAtHand(SstView layer) {
-        return shelf.files().isLocal(layer);
+        return !lineage.barsMerges(layer) && shelf.isInPlace(layer);
     }
 
     private Piece mergeOf(List<SstView> inputs) {

@@ -38,6 +38,7 @@ public final class LocalSstFiles {
     private final UploadPace uploadPace;
     private final DraftDisk disk;
     private final SstFiles files;
+    private final DiskCache cache;
     private final Map<String, Integer> holds = new HashMap<>();
     private final Set<String> deleting = new HashSet<>();
     private final TreeSet<Long> unsettled = new TreeSet<>();
@@ -55,6 +56,7 @@ public final class LocalSstFiles {
         this.instance = instance;
         this.term = term;
         this.snapshotBytes = settings.snapshotJournalBytes();
+        this.cache = new DiskCache(ports, settings, this::deleteCopy);
         this.uploadPace = new UploadPace(ports);
         this.disk = new DraftDisk(ports.disk(), uploadPace::await);
         this.files =
@@ -67,6 +69,15 @@ public final class LocalSstFiles {
 
     public SstFiles files() {
         return files;
+    }
+
+    public DiskCache cache() {
+        return cache;
+    }
+
+    /** Whether a layer is where it is going to stay: on the disk, or for want of room only in the store. */
+    public boolean isInPlace(SstView layer) {
+        return files.isLocal(layer) || cache.isEvicted(layer);
     }
 
     /** No run with a lower number will be added to a lineage or its way back from now on. */
@@ -111,10 +122,14 @@ public final class LocalSstFiles {
     public void release(String name) {
         if (holds.merge(name, -1, Integer::sum) == 0) {
             holds.remove(name);
-            files.forget(name);
-            if (!closed && deleting.add(name)) {
-                delete(name);
-            }
+            deleteCopy(name);
+        }
+    }
+
+    private void deleteCopy(String name) {
+        files.forget(name);
+        if (!closed && deleting.add(name)) {
+            delete(name);
         }
     }
 

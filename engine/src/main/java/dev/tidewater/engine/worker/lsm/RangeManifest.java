@@ -211,8 +211,9 @@ public final class RangeManifest {
         return readableState;
     }
 
+    /** Whether the disk has all of it that there is room for. */
     public boolean isLocal() {
-        return isReadable() && readable.stream().allMatch(shelf.files()::isLocal);
+        return isReadable() && readable.stream().allMatch(shelf::isInPlace);
     }
 
     public long bytes() {

@@ -33,6 +33,7 @@ public final class MigrationSource {
 
     private final TermContext facilities;
     private final Function<Epoch, Optional<RangeState>> closedEpochs;
+    private long sendingFromMemoryUntilNanos = Long.MIN_VALUE;
 
     /** @param closedEpochs finds an epoch only once its release counts, so that nothing uncommitted leaves */
     public MigrationSource(TermContext facilities, Function<Epoch, Optional<RangeState>> closedEpochs) {
@@ -40,7 +41,16 @@ public final class MigrationSource {
         this.closedEpochs = closedEpochs;
     }
 
+    /** Whether a new owner has lately asked for recent changes or a working set. */
+    public boolean isSendingFromMemory() {
+        return facilities.ports().loop().nanos() < sendingFromMemoryUntilNanos;
+    }
+
     public void serve(Request.OfSource request, Consumer<Response> reply) {
+        if (request instanceof Request.ReadSpan || request instanceof Request.ReadWorkingSet) {
+            sendingFromMemoryUntilNanos = facilities.ports().loop().nanos()
+                    + facilities.settings().failureTimeout().toNanos();
+        }
         MigrationThrottle pacer = facilities.pacer();
         switch (request) {
             case Request.Fetch fetch ->

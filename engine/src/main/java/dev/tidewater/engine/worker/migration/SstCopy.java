@@ -137,7 +137,8 @@ final class SstCopy {
     }
 
     private boolean isMissing(SstView layer) {
-        return !facilities.shelf().files().isLocal(layer);
+        return !facilities.shelf().files().isLocal(layer)
+                && !facilities.shelf().cache().isLeftOut(layer);
     }
 
     /** A join makes one layer again of a run that a split had parted, but each old owner has only its own part. */
@@ -225,7 +226,7 @@ final class SstCopy {
 
         private <T> void inspect(Tasks.Task<T> task, Consumer<T> then) {
             facilities.ports().tasks().submit(kindOfTask(), task, result -> {
-                if (ended || !isInLineage(layer)) {
+                if (ended || !isWanted()) {
                     end();
                     return;
                 }
@@ -234,6 +235,10 @@ final class SstCopy {
                     case Result.Failed<T> failed -> backoff.retry(failed.detail(), this::fillGaps);
                 }
             });
+        }
+
+        private boolean isWanted() {
+            return isInLineage(layer) && !facilities.shelf().cache().isLeftOut(layer);
         }
 
         private Tasks.Kind kindOfTask() {
@@ -265,7 +270,7 @@ final class SstCopy {
         private void attempt(Extent piece, Sequel sequel) {
             facilities.pacer().ask(this::rank, piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
-                if (ended || !isInLineage(layer)) {
+                if (ended || !isWanted()) {
                     answered.run();
                     end();
                     return;
@@ -352,7 +357,8 @@ final class SstCopy {
         }
 
         private void written(Extent piece, List<Extent> more) {
-            if (ended) {
+            if (ended || facilities.shelf().cache().isLeftOut(layer)) {
+                end();
                 return;
             }
             backoff.succeeded();

@@ -61,9 +61,7 @@ final class WorkingSetRestore {
 
     void startIfReady() {
         List<SstView> layers = awaitedLayers();
-        if (!layers.isEmpty()
-                && lineage.isReadable()
-                && layers.stream().allMatch(facilities.shelf().files()::isLocal)) {
+        if (!layers.isEmpty() && lineage.isReadable() && layers.stream().allMatch(facilities.shelf()::isInPlace)) {
             phase = Phase.SCANNING;
             layers.forEach(layer -> facilities.shelf().hold(layer.run().name()));
             readNext(facilities.shelf().files().scanWorkingSet(layers), layers);

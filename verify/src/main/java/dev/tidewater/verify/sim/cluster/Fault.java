@@ -54,6 +54,8 @@ public enum Fault {
     /** A machine's store is swapped for an empty one, or for an old copy. */
     WRONG_STORE,
     DISK_FULL,
+    /** A disk has room for only a part of what it holds, or for none. */
+    DISK_TOO_SMALL,
     FLAKY_DISKS,
     FLIP_LOCAL_BITS,
     SLOW_TASKS,

@@ -136,6 +136,10 @@ final class Sabotage {
                                         .toList()));
             case WRONG_STORE -> swapStore(victim);
             case DISK_FULL -> endLater("full disk", victim.disk().fill());
+            case DISK_TOO_SMALL ->
+                endLater(
+                        "small disk",
+                        victim.disk().limitTo(dice.uniform(0, victim.disk().usedBytes() + 1)));
             case FLAKY_DISKS -> raise(Mishap.DISK_ERROR, Mishap.DISK_MISWRITE);
             case FLIP_LOCAL_BITS -> victim.disk().flipBits();
             case SLOW_TASKS -> {

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** A machine's disk. It outlives the processes that use it. */
@@ -20,6 +22,7 @@ public final class SimDisk implements Disk {
 
     private NavigableMap<String, byte[]> image = new TreeMap<>();
     private int fillers;
+    private long budgetBytes = Integer.MAX_VALUE;
 
     public SimDisk(World world) {
         this.world = world;
@@ -65,6 +68,23 @@ public final class SimDisk implements Disk {
     @Override
     public List<String> list() {
         return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public Optional<Usage> usage() {
+        Map<String, Long> sizes = new TreeMap<>();
+        files.forEach((name, file) -> sizes.put(name, (long) file.length));
+        return Optional.of(new Usage(budgetBytes - usedBytes(), sizes));
+    }
+
+    public long usedBytes() {
+        return files.values().stream().mapToLong(file -> file.length).sum();
+    }
+
+    /** Gives it a budget, and returns what lifts that. */
+    public Runnable limitTo(long bytes) {
+        budgetBytes = bytes;
+        return () -> budgetBytes = Integer.MAX_VALUE;
     }
 
     private void failNowAndThen(String name) throws IOException {
