@@ -324,6 +324,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         return new EarlyExit(facilities, ranges.values(), workshop.committer(), departures, guard);
     }
 
+    void leaveWithin(Duration patience) {
+        facilities.pacer().leaveWithin(patience);
+    }
+
     /** @see Committer#quit */
     void quit(Runnable onPublished) {
         workshop.committer().quit(onPublished);

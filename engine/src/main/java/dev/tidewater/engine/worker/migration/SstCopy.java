@@ -17,6 +17,7 @@ import dev.tidewater.engine.storage.sst.SstVerifier;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -51,6 +52,7 @@ final class SstCopy {
     private static final int REQUESTS_PER_SECOND = 25;
 
     private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
+    private static final long AWAITED_NANOS = Duration.ofMillis(250).toNanos();
 
     private final TermContext facilities;
     private final PreviousOwners sources;
@@ -63,6 +65,10 @@ final class SstCopy {
 
     private final List<LayerCopy> current = new ArrayList<>();
     private boolean stopped;
+    private long awaitedUntilNanos = Long.MIN_VALUE;
+
+    /** As of the last {@link #resume}. */
+    private long lastBytesLeft;
 
     SstCopy(TermContext facilities, PreviousOwners sources, RangeManifest lineage, WorkingSetRestore restore) {
         this.facilities = facilities;
@@ -72,7 +78,13 @@ final class SstCopy {
         this.backoff = new Backoff(facilities.ports().loop());
     }
 
+    /** Says that events are late because their misses have far to go, which only this copy can end. */
+    void hurry() {
+        awaitedUntilNanos = facilities.ports().loop().nanos() + AWAITED_NANOS;
+    }
+
     void resume() {
+        lastBytesLeft = bytesLeft();
         if (current.isEmpty()) {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
@@ -123,6 +135,10 @@ final class SstCopy {
     /** The next layer then begins, so that the link is not idle while its root is on its way. */
     private boolean hasAskedForAll() {
         return current.stream().allMatch(copy -> copy.hasAskedForAll);
+    }
+
+    private boolean isAwaited() {
+        return facilities.ports().loop().nanos() < awaitedUntilNanos;
     }
 
     private Stream<SstView> missing() {
@@ -242,7 +258,7 @@ final class SstCopy {
         }
 
         private Tasks.Kind kindOfTask() {
-            return facilities.pacer().isHurried(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+            return facilities.pacer().isUnpaced(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         }
 
         private int chunkBytes() {
@@ -290,8 +306,8 @@ final class SstCopy {
                             || (layer.run().family() == ColumnFamily.VALUES && layer.bytes() <= fewBytes));
         }
 
-        private int rank() {
-            return isLostWorkingSet() ? MigrationThrottle.LOST_WORKING_SET : MigrationThrottle.rankOf(layer);
+        private CopyRank rank() {
+            return isLostWorkingSet() ? CopyRank.LOST_WORKING_SET : CopyRank.ofFiles(isAwaited(), lastBytesLeft);
         }
 
         /** Events will ask for their keys' values, and for entries that were read or written lately. */
@@ -308,8 +324,9 @@ final class SstCopy {
         }
 
         private void fromSource(Source source, Extent piece, Sequel sequel, Runnable answered) {
-            Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length());
+            Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length(), isAwaited());
             sources.askInBulk(source, request, Response.Bytes.class, answered, answer -> {
+                answer.flatMap(Response.Bytes::leavesInMillis).ifPresent(facilities.pacer()::onSourceLeaving);
                 if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
                     // Another copy may be good, and there is no reason to wait before asking for it.
                     write(piece, sequel, () -> answer.get().bytes(), why -> {
