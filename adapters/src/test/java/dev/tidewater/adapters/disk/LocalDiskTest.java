@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.disk;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,9 +98,9 @@ class LocalDiskTest {
     }
 
     @Test
-    void aBudgetCountsEarlierFilesAndWhatIsWrittenButNoHoles() throws IOException {
-        disk.write("earlier", 0, new byte[100], 100);
-        try (LocalDisk limited = new LocalDisk(directory.resolve("disk"), 1000)) {
+    void aBudgetCountsEarlierFilesAndWhatIsWrittenButNoHoles(@TempDir Path directory) throws IOException {
+        Files.write(directory.resolve("earlier"), new byte[100]);
+        try (LocalDisk limited = new LocalDisk(directory, 1000)) {
             limited.write("sparse", 1 << 20, new byte[30], 30);
             assertThat(limited.usage().orElseThrow().freeBytes()).isEqualTo(870);
 

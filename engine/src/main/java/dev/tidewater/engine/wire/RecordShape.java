@@ -70,7 +70,9 @@ final class RecordShape {
         for (RecordComponent component : storedComponentsOf(type)) {
             Method accessor = accessorOf(component);
             UnaryOperator<Object> getter = outermost -> reflect(() -> accessor.invoke(path.apply(outermost)));
-            if (!component.isAnnotationPresent(Embedded.class)) {
+            if (component.isAnnotationPresent(Packed.class)) {
+                arguments.add(addPackedSlots(component, getter, slots));
+            } else if (!component.isAnnotationPresent(Embedded.class)) {
                 int position = slots.size();
                 slots.add(slotOf(component, position, getter));
                 arguments.add(values -> values[position]);
@@ -87,6 +89,30 @@ final class RecordShape {
             Arrays.setAll(own, i -> arguments.get(i).apply(values));
             return reflect(() -> constructor.newInstance(own));
         };
+    }
+
+    /** One for each of the list's two encodings, of which at most one is written. */
+    private static Function<Object[], Object> addPackedSlots(
+            RecordComponent component, UnaryOperator<Object> getter, List<Slot> slots) {
+        Packed packed = component.getAnnotation(Packed.class);
+        Constructor<?> unpack = reflect(() -> packed.as().getConstructor(byte[].class));
+        UnaryOperator<Object> plain =
+                record -> getter.apply(record) instanceof Packed.Form ? List.of() : getter.apply(record);
+        UnaryOperator<Object> bytes = record ->
+                getter.apply(record) instanceof Packed.Form form ? Optional.of(form.bytes()) : Optional.empty();
+        int position = slots.size();
+        slots.add(slotOf(component, position, plain));
+        slots.add(new Slot(
+                packed.field(),
+                position + 1,
+                component.getName(),
+                bytes,
+                Shape.of(byte[].class),
+                true,
+                Optional.empty()));
+        return values -> ((Optional<?>) values[position + 1])
+                .<Object>map(found -> reflect(() -> unpack.newInstance(found)))
+                .orElse(values[position]);
     }
 
     static Shape of(Class<?> type) {

@@ -136,6 +136,9 @@ final class Numbering {
             } else {
                 Field field = component.getAnnotation(Field.class);
                 add(type, field.value(), meaning + (field.optional() ? " optional" : ""));
+                if (component.isAnnotationPresent(Packed.class)) {
+                    add(type, component.getAnnotation(Packed.class).field(), component.getName() + "Packed byte[]");
+                }
             }
             visit(component.getGenericType());
         }

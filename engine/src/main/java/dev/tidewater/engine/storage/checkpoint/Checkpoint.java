@@ -8,6 +8,7 @@ import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.SstViews;
 import dev.tidewater.engine.wire.Embedded;
 import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.Packed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,10 @@ public record Checkpoint(
         @Field(1) Epoch epoch,
         @Field(2) Range range,
         @Embedded SourcePosition source,
-        @Field(6) List<SstView> layers,
+
+        @Field(6) @Packed(field = 334, as = PackedLayers.class)
+        List<SstView> layers,
+
         @Field(7) List<Span> spans,
         @Field(30) List<Long> skippedTimers,
         @Field(60) List<StateNote> notes,
@@ -84,6 +88,7 @@ public record Checkpoint(
                     .filter(span -> span.slice().overlaps(bounds))
                     .forEach(span -> spans.add(span.narrowedTo(bounds)));
         }
+        layers = PackedLayers.like(predecessors.getFirst().layers, layers);
         return empty(epoch, range, 0)
                 .withSource(SourcePosition.inherit(bounds, predecessors))
                 .withLineage(layers, spans, inheritWayBack(bounds, layers, predecessors))
@@ -214,7 +219,7 @@ public record Checkpoint(
                 epoch,
                 range,
                 source,
-                List.copyOf(newLayers),
+                PackedLayers.like(newLayers, newLayers),
                 List.copyOf(newSpans),
                 skippedTimers,
                 notes,

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.Packed;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,7 +20,9 @@ import java.util.stream.Stream;
  * @param runsSettledBelow no later version adds a run with a lower number
  */
 public record WayBack(
-        @Field(1) List<SstView> replaced,
+        @Field(1) @Packed(field = 334, as = PackedLayers.class)
+        List<SstView> replaced,
+
         @Field(2) int sharedLayers,
         @Field(3) List<Span> spans,
         @Field(4) TopicId journalId,
@@ -39,7 +42,7 @@ public record WayBack(
                 && state.get(shared).equals(seen.reversed().get(shared))) {
             shared++;
         }
-        List<SstView> replaced = List.copyOf(seen.subList(0, seen.size() - shared));
+        List<SstView> replaced = PackedLayers.like(present, seen.subList(0, seen.size() - shared));
         return new WayBack(replaced, shared, List.copyOf(spans), journalId, version, runsSettledBelow);
     }
 

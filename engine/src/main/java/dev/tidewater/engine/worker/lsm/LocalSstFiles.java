@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
@@ -102,6 +103,11 @@ public final class LocalSstFiles {
         return SstName.parse(run.name())
                 .filter(name -> name.writer().equals(term) && name.number() >= number)
                 .isPresent();
+    }
+
+    /** In the densest form that the job's nodes can read. */
+    List<SstView> packed(List<SstView> layers) {
+        return features.has(Feature.PACKED_LAYERS) ? PackedLayers.of(layers) : layers;
     }
 
     long snapshotBytes() {

@@ -353,7 +353,7 @@ public final class RangeManifest {
     private void update(@Nullable List<SstView> newFolded, List<SstView> newLayers) {
         List<SstView> before = readable;
         folded = newFolded;
-        layers = newLayers;
+        layers = shelf.packed(newLayers);
         byFamily = Stream.of(ColumnFamily.values())
                 .map(family -> newLayers.stream()
                         .filter(layer -> layer.run().family() == family)

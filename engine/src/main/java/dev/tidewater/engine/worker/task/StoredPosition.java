@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
@@ -30,7 +31,7 @@ final class StoredPosition {
         List<SstView> layers = lineage.layers().stream()
                 .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
                 .toList();
-        return Optional.of(position.withLineage(layers, List.of()));
+        return Optional.of(position.withLineage(PackedLayers.like(lineage.layers(), layers), List.of()));
     }
 
     private void forgetSaved(RangeManifest lineage) {
