@@ -40,6 +40,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private final ExecutorService layerReads;
     private final ExecutorService recovery;
     private final ExecutorService upkeep;
+    private final ExecutorService checkups;
     private final ExecutorService merges;
     private final ExecutorService longMerges;
     private final PauseMeter pauses;
@@ -62,6 +63,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.layerReads = new GrowingPool(2 * REMOTE_READERS, LowPriority.of(threads(threadPrefix + "layer-read-")));
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
+        this.checkups = new GrowingPool(1, threads(threadPrefix + "checkup-"));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
         this.longMerges = new GrowingPool(LONG_MERGERS, LowPriority.of(threads(threadPrefix + "long-merge-")));
     }
@@ -155,6 +157,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
             case REMOTE_READ -> remoteReads;
             case RECOVERY -> recovery;
             case UPKEEP -> upkeep;
+            case CHECKUP -> checkups;
             case MERGE -> merges;
             case LONG_MERGE -> longMerges;
         };
