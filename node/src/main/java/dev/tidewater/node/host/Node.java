@@ -7,6 +7,7 @@ import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;
 import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.transport.TcpNetwork;
+import dev.tidewater.api.Output;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.savepoints.Origin;
@@ -154,7 +155,6 @@ public final class Node {
         LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
         CompletableFuture<Boolean> granted = new CompletableFuture<>();
         var _ = granted.thenRunAsync(() -> {
-            drill.ifPresent(WarmUp::stop);
             LowPriority.forJvmBackgroundWork();
             EarlyCollections.start(loop);
         });
@@ -179,15 +179,26 @@ public final class Node {
             monitor.excuseStalls(calls::hasMovedLately);
             worker.warmWhen(warm);
             shutdown.drainFirst(loop, worker, drainTimeout);
-            worker.whenGranted(() -> granted.complete(true));
+            worker.whenGranted(() -> {
+                if (granted.complete(true)) {
+                    drill.ifPresent(WarmUp::stop);
+                }
+            });
             drill.ifPresent(running -> {
-                running.sampleWith(new InputSampler(loop, ports.log(), worker.client()::status));
+                running.sampleWith(new InputSampler(loop, ports.log(), worker.client()::status, publishedTopics()));
                 exerciseDuring(running, worker);
             });
             return worker.client();
         });
         shutdown.nothingToDrain();
         LOG.info("Worker {} has been released, and exits", id);
+    }
+
+    private List<String> publishedTopics() {
+        return config.job().outputs().stream()
+                .filter(output -> !output.isInternal())
+                .map(Output::topic)
+                .toList();
     }
 
     /** The drill has a log in memory, so the real one needs warming beside it. */

@@ -37,7 +37,7 @@ public final class SstFiles {
     }
 
     /** A long answer is cut here, so that the loop can take most of its pages as they are. */
-    private static final int SCAN_PAGE_BYTES = 2048;
+    private static final int SCAN_PAGE_BYTES = 4096;
 
     private final Disk disk;
     private final int blockBytes;
@@ -98,7 +98,8 @@ public final class SstFiles {
      * that cell or its deletion. The page always ends after the query's start.
      */
     public Page read(List<SstView> newestFirst, PageQuery query) throws IOException {
-        return readFrom(readersOf(layersOf(query, newestFirst), false), query);
+        return readFrom(readersOf(layersOf(query, newestFirst), false), query, Integer.MAX_VALUE)
+                .getFirst();
     }
 
     /**
@@ -153,9 +154,7 @@ public final class SstFiles {
             if (saved.isEmpty() && sideBySide.isPresent()) {
                 LayerPrefetch.run(readers, query, sideBySide.get());
             }
-            Page answer = saved.isPresent() ? saved.get() : readFrom(readers, query);
-            boolean isScan = saved.isEmpty() && !query.backward();
-            pages.addAll(0, isScan ? answer.cut(SCAN_PAGE_BYTES) : List.of(answer));
+            pages.addAll(0, saved.isPresent() ? List.of(saved.get()) : readFrom(readers, query, SCAN_PAGE_BYTES));
             return pages;
         } catch (SstReader.NotCached e) {
             return List.of();
@@ -181,10 +180,10 @@ public final class SstFiles {
     }
 
     /** Takes the working sets out of the list. */
-    private static Page readFrom(List<SstReader> readers, PageQuery query) throws IOException {
+    private static List<Page> readFrom(List<SstReader> readers, PageQuery query, int pageBytes) throws IOException {
         readers.removeIf(reader -> reader.layer().run().family() == ColumnFamily.WORKING_SET);
         try {
-            return LayeredRead.read(readers, query);
+            return LayeredRead.read(readers, query, pageBytes);
         } catch (MalformedException e) {
             List<String> names =
                     readers.stream().map(it -> it.layer().run().name()).toList();

@@ -12,6 +12,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class MigrationSource {
                         () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
             case Request.ReadWorkingSet read ->
                 pacer.answer(
-                        CopyRank.WORKING_SET,
+                        partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
                         pacer.usualBytes(),
                         () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
             case Request.ReadRun read
@@ -149,9 +150,16 @@ public final class MigrationSource {
                         Math.max(0, read.position()),
                         facilities.settings().transferChunkBytes(),
                         _ -> WORKING_SET_BYTES_PER_KEY,
-                        true,
+                        partOf(read),
                         keys);
-        return new Response.WorkingSet(keys, next);
+        WorkingSetCopy own = state.workingSet();
+        return new Response.WorkingSet(keys, next, own.lacksKeys(), !state.hasLanded());
+    }
+
+    private static WorkingSetPart partOf(Request.ReadWorkingSet read) {
+        return read.pass()
+                .map(pass -> pass == Request.ReadWorkingSet.Pass.BRIEFS ? WorkingSetPart.BRIEF : WorkingSetPart.REST)
+                .orElse(WorkingSetPart.WHOLE);
     }
 
     private boolean canGive(Request.ReadRun read) {

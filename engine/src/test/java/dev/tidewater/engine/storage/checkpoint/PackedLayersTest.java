@@ -25,7 +25,8 @@ class PackedLayersTest {
 
     @Test
     void theFirstBytesOfThisFormStillReadAsTheyDid() {
-        String hex = "70036a6f620307e8070a1e040002" + "160307e8070a1e040002808080800a8080b0e009" + "091673617665706f696e742e612e7430312e72322e72756e036f6464e8070a1e040002";
+        String hex = "70036a6f620307e8070a1e040002" + "160307e8070a1e040002808080800a8080b0e009"
+                + "091673617665706f696e742e612e7430312e72322e72756e036f6464e8070a1e040002";
 
         assertThat(HexFormat.of().formatHex(((PackedLayers) PackedLayers.of(EVERY_KIND)).bytes()))
                 .isEqualTo(hex);
