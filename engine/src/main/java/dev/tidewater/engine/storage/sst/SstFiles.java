@@ -258,7 +258,7 @@ public final class SstFiles {
     }
 
     /** How many reads have gone to the store. */
-    long storeReads() {
+    public long storeReads() {
         return copies.storeReads();
     }
 

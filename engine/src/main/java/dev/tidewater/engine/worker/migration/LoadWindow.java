@@ -18,6 +18,7 @@ final class LoadWindow {
     private long oldestEventNanos;
     private boolean awaited;
     private long bytes;
+    private long storeReads;
 
     LoadWindow(Loop loop) {
         this.loop = loop;
@@ -36,6 +37,14 @@ final class LoadWindow {
 
     void onTransferred(int pieceBytes) {
         bytes += pieceBytes;
+    }
+
+    void onStoreReads(long count) {
+        storeReads += count;
+    }
+
+    double storeReadsPerSecond() {
+        return storeReads * 1e9 / nanos();
     }
 
     /** Trouble ends it early. */

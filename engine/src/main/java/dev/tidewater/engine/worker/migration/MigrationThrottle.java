@@ -63,6 +63,7 @@ public final class MigrationThrottle {
     private final Map<Long, Flight> flights = new HashMap<>();
     private LoadWindow window;
     private long nextSerial;
+    private long storeReads;
     private boolean scheduled;
     private long freeAtNanos;
     private long hurryUntilNanos;
@@ -86,6 +87,12 @@ public final class MigrationThrottle {
     /** Hears how long ago a range's next event was read. */
     public void onEventWaiting(long ageNanos) {
         window.onEventWaiting(ageNanos);
+    }
+
+    /** Hears how many reads have gone to the store so far. */
+    public void onStoreReads(long total) {
+        window.onStoreReads(total - storeReads);
+        storeReads = total;
     }
 
     /** Says that this node exits after so long, whatever it has yet to send. */

@@ -17,6 +17,13 @@ import dev.tidewater.engine.protocol.Settings;
 final class TransferRate {
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
+
+    /**
+     * A miss at the store takes as much processor time as the download of this much, and only the copy ends such misses. So the copy
+     * gets at least the time that they do. See journal/decisions/reading-the-store.md.
+     */
+    private static final double BYTES_PER_STORE_READ = 512 << 10;
+
     private static final double YIELD = 0.5;
     private static final double HURRY = 1.6;
     private static final double RISE = 1.12;
@@ -65,6 +72,9 @@ final class TransferRate {
             bytesPerSecond = FIRST_BYTES_PER_SECOND;
         } else {
             double least = Math.max(LEAST_BYTES_PER_SECOND, pace.required());
+            if (delay != CommitDelay.Level.FELT) {
+                least = Math.max(least, window.storeReadsPerSecond() * BYTES_PER_STORE_READ);
+            }
             bytesPerSecond = Math.max(least, next(window, delay, hasQueue));
         }
     }

@@ -55,6 +55,21 @@ class MigrationThrottleTest {
     }
 
     @Test
+    void missesAtTheStoreLetTheCopyGoOnThoughTheLoopHasNoReserve() {
+        work(0.9, 0, 0);
+        for (int piece = 0; piece < 64; piece++) {
+            pull(1000, 1);
+        }
+        for (long tick = 1; tick <= 40; tick++) {
+            loop.runFor(50 * MILLI);
+            pacer.onStoreReads(20 * tick);
+            pacer.tick(1L << 32, 0);
+        }
+
+        assertThat(movedBytes / 1e6 / 2).isBetween(170.0, 220.0);
+    }
+
+    @Test
     void aLoopThatHasNoReserveStillEndsTheMoveByItsDeadline() {
         long moveBytes = 4L << 30;
         work(0.9, 0, 0);
