@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Random;
@@ -94,5 +95,17 @@ class LocalDiskTest {
         });
         Thread.ofPlatform().start(task);
         return task;
+    }
+
+    @Test
+    void aBudgetCountsEarlierFilesAndWhatIsWrittenButNoHoles(@TempDir Path directory) throws IOException {
+        Files.write(directory.resolve("earlier"), new byte[100]);
+        try (LocalDisk limited = new LocalDisk(directory, 1000)) {
+            limited.write("sparse", 1 << 20, new byte[30], 30);
+            assertThat(limited.usage().orElseThrow().freeBytes()).isEqualTo(870);
+
+            limited.delete("earlier");
+            assertThat(limited.usage().orElseThrow().freeBytes()).isEqualTo(970);
+        }
     }
 }

@@ -5,7 +5,10 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
@@ -32,9 +35,11 @@ public final class LocalSstFiles {
     private final Ports ports;
     private final String instance;
     private final Term term;
+    private final FeatureGate features;
     private final UploadPace uploadPace;
     private final DraftDisk disk;
     private final SstFiles files;
+    private final DiskCache cache;
     private final Map<String, Integer> holds = new HashMap<>();
     private final Set<String> deleting = new HashSet<>();
     private final TreeSet<Long> unsettled = new TreeSet<>();
@@ -46,11 +51,13 @@ public final class LocalSstFiles {
     private boolean detachesSavepoint;
     private boolean closed;
 
-    public LocalSstFiles(Ports ports, Settings settings, String instance, Term term) {
+    public LocalSstFiles(Ports ports, Settings settings, String instance, Term term, FeatureGate features) {
+        this.features = features;
         this.ports = ports;
         this.instance = instance;
         this.term = term;
         this.snapshotBytes = settings.snapshotJournalBytes();
+        this.cache = new DiskCache(ports, settings, this::deleteCopy);
         this.uploadPace = new UploadPace(ports);
         this.disk = new DraftDisk(ports.disk(), uploadPace::await);
         this.files =
@@ -63,6 +70,15 @@ public final class LocalSstFiles {
 
     public SstFiles files() {
         return files;
+    }
+
+    public DiskCache cache() {
+        return cache;
+    }
+
+    /** Whether a layer is where it is going to stay: on the disk, or for want of room only in the store. */
+    public boolean isInPlace(SstView layer) {
+        return files.isLocal(layer) || cache.isEvicted(layer);
     }
 
     /** No run with a lower number will be added to a lineage or its way back from now on. */
@@ -89,6 +105,11 @@ public final class LocalSstFiles {
                 .isPresent();
     }
 
+    /** In the densest form that the job's nodes can read. */
+    List<SstView> packed(List<SstView> layers) {
+        return features.has(Feature.PACKED_LAYERS) ? PackedLayers.of(layers) : layers;
+    }
+
     long snapshotBytes() {
         return snapshotBytes;
     }
@@ -107,10 +128,14 @@ public final class LocalSstFiles {
     public void release(String name) {
         if (holds.merge(name, -1, Integer::sum) == 0) {
             holds.remove(name);
-            files.forget(name);
-            if (!closed && deleting.add(name)) {
-                delete(name);
-            }
+            deleteCopy(name);
+        }
+    }
+
+    private void deleteCopy(String name) {
+        files.forget(name);
+        if (!closed && deleting.add(name)) {
+            delete(name);
         }
     }
 
@@ -193,7 +218,8 @@ public final class LocalSstFiles {
         unsettled.add(first);
         List<SstDraft.File> drafts = new ArrayList<>();
         for (ColumnFamily family : families) {
-            String name = new SstName(owner, term, nextNumber++).toString();
+            SstName next = new SstName(owner, term, nextNumber++);
+            String name = features.has(Feature.SCATTERED_NAMES) ? next.scattered() : next.toString();
             hold(name);
             drafts.add(new SstDraft.File(name, family, disk.track(name)));
         }

@@ -211,8 +211,9 @@ public final class RangeManifest {
         return readableState;
     }
 
+    /** Whether the disk has all of it that there is room for. */
     public boolean isLocal() {
-        return isReadable() && readable.stream().allMatch(shelf.files()::isLocal);
+        return isReadable() && readable.stream().allMatch(shelf::isInPlace);
     }
 
     public long bytes() {
@@ -352,7 +353,7 @@ public final class RangeManifest {
     private void update(@Nullable List<SstView> newFolded, List<SstView> newLayers) {
         List<SstView> before = readable;
         folded = newFolded;
-        layers = newLayers;
+        layers = shelf.packed(newLayers);
         byFamily = Stream.of(ColumnFamily.values())
                 .map(family -> newLayers.stream()
                         .filter(layer -> layer.run().family() == family)
