@@ -1,6 +1,6 @@
 # Q5. A job started from a damaged savepoint, and stopped half way
 
-**Fixed.** Rank 3, outage.
+**Fixed.** Rank 3, outage. A large savepoint is now [checked by the workers](../decisions/checking-a-restore.md) instead.
 
 ## How it showed
 Found by a reviewer who attacked the fix of [K5](bug-K5-damage-in-the-store-goes-unseen.md).

@@ -82,6 +82,8 @@ class ImportIT {
 
             String taken =
                     cluster.run("savepoint", "take").succeeds().lines().toList().getLast();
+            assertThat(Run.tidewater("savepoint", "verify", taken, store).succeeds())
+                    .contains("are sound");
             String export = cluster.run("savepoint", "export", taken).succeeds();
             assertThat(export).contains("standing").doesNotContain("stale");
             Path file = Files.writeString(directory.resolve("state.jsonl"), export);

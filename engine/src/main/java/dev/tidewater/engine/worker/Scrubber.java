@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,8 +89,10 @@ final class Scrubber {
     ScrubStatus status() {
         refresh();
         return new ScrubStatus(
-                turns.values().stream()
-                        .flatMap(turn -> turn.damage.stream())
+                Stream.concat(
+                                turns.values().stream().flatMap(turn -> turn.damage.stream()),
+                                facilities.shelf().downloads().damage())
+                        .distinct()
                         .limit(MOST_REPORTED)
                         .toList(),
                 turns.values().stream().anyMatch(turn -> turn.unread));

@@ -68,13 +68,12 @@ final class JobOptions {
             description = "With --from-savepoint: accepts that results which were published after it appear again.")
     private boolean allowRepeats;
 
-    // Saves the time that one controller needs to read the whole savepoint. Off by default, since damage then shows
-    // only once the job runs. Turn it on for a very large savepoint that you know to be sound. That time was not
-    // measured. See journal/bugs/bug-Q5-job-started-from-a-damaged-savepoint.md.
+    // Saves up to three seconds, in which the controller reads what it can of the savepoint. Off by default, since
+    // damage in a small one then shows only once the job runs. Turn it on for a savepoint that you have just verified.
+    // See journal/decisions/checking-a-restore.md.
     @Option(
             names = "--skip-savepoint-check",
-            description =
-                    "With --from-savepoint: starts without reading it first, so damage shows only when it is met.")
+            description = "With --from-savepoint: leaves all checking to the workers, which saves up to 3 s.")
     private boolean skipCheck;
 
     // Admits code that drops a state or a field. Off by default, since its values are lost for good, and a rename

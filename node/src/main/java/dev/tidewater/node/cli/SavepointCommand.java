@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "ACTION",
         subcommands = ImportCommand.class,
         description = {
-            "Takes, lists, deletes, exports and imports savepoints, and copies what one has not read.",
+            "Takes, lists, verifies, deletes, exports and imports savepoints, and copies what one has not read.",
             "'tidewater up --from-savepoint' starts a job from one."
         })
 final class SavepointCommand {
@@ -178,6 +178,24 @@ final class SavepointCommand {
             throw new ProblemException("cannot delete " + id + ": " + e.getMessage(), e);
         }
         output.print(new SavepointInfo.Deleted(id), () -> "Deleted " + id + ".\n");
+    }
+
+    @Command(description = "Reads all of a savepoint, and fails if any of it is damaged.")
+    void verify(
+            @Parameters(paramLabel = "ID") String id,
+            @Option(
+                            names = "--store",
+                            required = true,
+                            paramLabel = "LOCATION",
+                            description = "The store that has the savepoint.")
+                    String store,
+            @Mixin Output output) {
+        try {
+            SavepointInfo info = Services.savepointsIn(store).verify(JobOptions.savepointId(id));
+            output.print(info, () -> "All " + Words.bytes(info.bytes()) + " of " + id + " are sound.\n");
+        } catch (IOException e) {
+            throw new ProblemException("cannot verify " + id + ": " + e.getMessage(), e);
+        }
     }
 
     @Command(name = "finish-import", description = "Makes a savepoint of the shards of an import, once all are done.")

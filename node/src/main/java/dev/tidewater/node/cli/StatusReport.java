@@ -65,7 +65,8 @@ final class StatusReport {
     private static String progress(JobStatus.Plan plan) {
         String state = plan.finished()
                 ? "finished"
-                : Words.count(plan.movingRanges(), "range") + " moving, " + Words.bytes(plan.bytesLeft()) + " left";
+                : Words.count(plan.movingRanges(), "range") + " moving, " + Words.bytes(plan.bytesLeft()) + " left of "
+                        + Words.bytes(plan.bytesLeft() + plan.bytesLanded());
         return "Plan %d (%s): %s.".formatted(plan.number(), plan.reason(), state);
     }
 

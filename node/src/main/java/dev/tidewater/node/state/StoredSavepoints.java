@@ -10,6 +10,9 @@ import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavedPositions;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.sst.Damage;
+import dev.tidewater.engine.storage.sst.SstVerifier;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.importing.ImportedShards;
 import dev.tidewater.node.problem.ProblemException;
@@ -87,6 +90,20 @@ public final class StoredSavepoints {
         return entry.manifest()
                 .filter(_ -> entry.condition() == Catalog.Condition.COMPLETE)
                 .orElseThrow(() -> new ProblemException(entry.problem()));
+    }
+
+    /** Reads all of it. Throws a {@link ProblemException} if it is damaged, and it is then listed as unreadable. */
+    public SavepointInfo verify(SavepointId id) throws IOException {
+        SideBySide.map(manifest(id).runs(), run -> {
+            Optional<Damage> damage = new SstVerifier(SstView.of(run), store::read).finish();
+            if (damage.isPresent()) {
+                catalog.noteDamage(damage.get());
+                throw new ProblemException("savepoint " + id + " has a damaged run, " + run.name()
+                        + ". Restore that object from a backup, or use another savepoint");
+            }
+            return run;
+        });
+        return describe(entryOf(id));
     }
 
     /** @param job has the codecs */

@@ -28,11 +28,13 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.storage.savepoint.SavedCells;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.savepoint.SstSorter;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.node.importing.GeneratedState;
 import dev.tidewater.node.importing.Import;
@@ -392,6 +394,20 @@ class ImportTest {
         assertThatThrownBy(() -> write("ends", new ExportFiles(ends), OFFSETS))
                 .hasMessageContaining("check that no file is missing");
         assertThat(store.list("savepoint.ends")).isEmpty();
+    }
+
+    @Test
+    void verifyingFindsAFlippedBitAndHasTheSavepointListedAsUnreadable() throws IOException {
+        Savepoint made = generate("made", ImportTest::everyKind);
+        StoredSavepoints stored = new StoredSavepoints(store);
+        assertThat(stored.verify(made.id()).isComplete()).isTrue();
+        SstFile run = made.runs().getLast();
+        byte[] bytes = store.read(run.name(), 0, (int) run.size());
+        bytes[bytes.length / 2] ^= 1;
+        store.upload(run.name(), new OneFile(bytes), bytes.length);
+
+        assertThatThrownBy(() -> stored.verify(made.id())).hasMessageContaining("has a damaged run, " + run.name());
+        assertThat(stored.find(made.id()).orElseThrow().status()).isEqualTo("unreadable");
     }
 
     @Test

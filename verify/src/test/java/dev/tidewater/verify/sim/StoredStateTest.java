@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
@@ -17,8 +21,11 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -328,6 +335,67 @@ class StoredStateTest extends StagedCounts {
         savepoint.runs().forEach(run -> damage(run.name()));
         pass(60);
         assertThat(counts()).containsExactly(3L);
+    }
+
+    @Test
+    void aJobStartsWithoutWaitingForTheControllerToReadItsSavepoint() throws IOException {
+        Savepoint savepoint = save();
+        endTheJob();
+        count(1);
+        cluster.tap((machine, ports) -> cluster.controllers().contains(machine)
+                ? new Ports(
+                        ports.loop(),
+                        ports.log(),
+                        ports.network(),
+                        neverRecovering(ports.tasks()),
+                        ports.disk(),
+                        ports.store(),
+                        ports.random(),
+                        ports.witness())
+                : ports);
+
+        startFrom(savepoint);
+
+        assertThat(counts()).containsExactly(3L);
+        assertThat(operator.status().orElseThrow().plan().reason()).isEqualTo("restore of savepoint " + savepoint.id());
+    }
+
+    private static Tasks neverRecovering(Tasks real) {
+        return new Tasks() {
+            @Override
+            public <T> void submit(Tasks.Kind kind, Tasks.Task<T> task, Consumer<Result<T>> then) {
+                if (kind != Tasks.Kind.RECOVERY) {
+                    real.submit(kind, task, then);
+                }
+            }
+        };
+    }
+
+    @Test
+    void workersFindDamageInASavepointThatNoEventHasMet() throws IOException {
+        for (int key = 0; key < BLOBS; key++) {
+            send("blob" + key, "fill");
+        }
+        pass(5);
+        Savepoint savepoint = save();
+        endTheJob();
+        SstFile largest = Collections.max(savepoint.runs(), Comparator.comparingLong(SstFile::size));
+        byte[] stored = cluster.store().bytesOf(largest.name()).orElseThrow();
+        cluster.startFrom(new Origin(savepoint.id(), JobSchema.of(cluster.job(), List.of()), false, refusals::add)
+                .allowingRepeats());
+        pass(15);
+        stored[stored.length / 2] ^= 1;
+        rescaleToOne();
+        count(1);
+
+        assertThat(counts()).containsExactly(3L);
+        assertThat(problems()).anyMatch(problem -> problem.contains("has damaged " + largest.name()));
+        assertThat(catalog.find(savepoint.id()).orElseThrow().condition()).isEqualTo(Catalog.Condition.UNREADABLE);
+
+        stored[stored.length / 2] ^= 1;
+        pass(20);
+        assertThat(problems()).isEmpty();
+        assertThat(catalog.find(savepoint.id()).orElseThrow().condition()).isEqualTo(Catalog.Condition.COMPLETE);
     }
 
     @Test

@@ -170,7 +170,11 @@ final class Plans {
         long nextSizedMillis = isSizedInTheFuture() ? nowMillis : Math.max(nowMillis, sizedMillis + 1);
         ControlEvent.Plan plan = new ControlEvent.Plan(
                 state.plan().number() + 1,
-                change.reason(),
+                state.provenance()
+                        .origin()
+                        .filter(_ -> state.plan().number() == 0)
+                        .map(id -> "restore of savepoint " + id)
+                        .orElse(change.reason()),
                 nowMillis,
                 change.wanted(),
                 change.wanted() == candidates.wanted() ? sizedMillis : nextSizedMillis,
@@ -178,7 +182,7 @@ final class Plans {
         LOG.info(
                 "Plan {} ({}): {} ranges, {}% of the keys and {} move; {} workers",
                 plan.number(),
-                change.reason(),
+                plan.reason(),
                 moves.size(),
                 Math.round(1e4 * holdings.shareMovedBy(moves)) / 100.0,
                 Amounts.bytes(movedBytes),

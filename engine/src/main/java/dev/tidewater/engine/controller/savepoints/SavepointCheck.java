@@ -10,6 +10,7 @@ import dev.tidewater.engine.storage.sst.Damage;
 import dev.tidewater.engine.storage.sst.SstVerifier;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -17,11 +18,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Reads the runs that a job is to start with. Workers fetch them only as they need them, so the job would publish some keys' results
- * before it met a damaged block, and a start from another savepoint would then repeat those.
+ * Reads the runs that a job is to start with, for a few seconds at most. Damage that it finds refuses the start, before any result is
+ * published. That covers all of a small savepoint. A large one is checked by the workers as they download it.
  */
 final class SavepointCheck {
     private static final int RUNS_AT_ONCE = 8;
+    private static final Duration TIME_LIMIT = Duration.ofSeconds(3);
 
     private final LeaderContext context;
     private final ObjectStore store;
@@ -40,9 +42,18 @@ final class SavepointCheck {
         this.then = then;
     }
 
-    /** @param then is told what is wrong with the savepoint, if anything. It waits for as long as the store fails */
+    /** @param then is told what is wrong with the savepoint, if it has found anything */
     static void run(LeaderContext context, SavepointId id, List<SstView> layers, Consumer<Optional<String>> then) {
-        new SavepointCheck(context, id, layers, then).readMore();
+        SavepointCheck check = new SavepointCheck(context, id, layers, then);
+        context.ports().loop().schedule(TIME_LIMIT, () -> check.end(Optional.empty()));
+        check.readMore();
+    }
+
+    private void end(Optional<String> problem) {
+        if (!over) {
+            over = true;
+            then.accept(problem);
+        }
     }
 
     private void readMore() {
@@ -51,7 +62,7 @@ final class SavepointCheck {
             read(new SstVerifier(left.removeFirst(), store::read));
         }
         if (reading == 0) {
-            then.accept(Optional.empty());
+            end(Optional.empty());
         }
     }
 
@@ -72,8 +83,7 @@ final class SavepointCheck {
             return;
         }
         if (problem.isPresent()) {
-            over = true;
-            then.accept(problem);
+            end(problem);
         } else if (check.isDone()) {
             reading--;
             readMore();
@@ -86,7 +96,7 @@ final class SavepointCheck {
         Catalog catalog = new Catalog(store);
         Optional<Damage> damage;
         try {
-            damage = check.step();
+            damage = check.confirmedStep();
         } catch (IOException e) {
             // Nothing claims the savepoint yet, so it may have been deleted meanwhile.
             Optional<Catalog.Entry> entry = catalog.find(id);
@@ -95,8 +105,7 @@ final class SavepointCheck {
             }
             return Optional.of(entry.map(Catalog.Entry::problem).orElse("it has gone from the store"));
         }
-        // The second reading tells damage in the store from damage on the way.
-        if (damage.isEmpty() || !check.step().equals(damage)) {
+        if (damage.isEmpty()) {
             return Optional.empty();
         }
         catalog.noteDamage(damage.get());

@@ -174,12 +174,7 @@ final class Starts {
                 .filter(stage -> !origin.skipCheck() && !stage.isRepartitioned())
                 .flatMap(stage -> stage.savedLayers().stream())
                 .toList();
-        if (!layers.isEmpty()) {
-            LOG.info(
-                    "Checking {} of savepoint {}. With --skip-savepoint-check the job would start at once",
-                    Amounts.bytes(layers.stream().mapToLong(SstView::bytes).sum()),
-                    origin.savepoint());
-        }
+
         SavepointCheck.run(context, origin.savepoint(), layers, problem -> problem.ifPresentOrElse(refuse, next));
     }
 

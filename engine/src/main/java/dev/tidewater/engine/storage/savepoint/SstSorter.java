@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.DraftDisk;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -13,11 +14,11 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -50,20 +51,20 @@ public final class SstSorter implements AutoCloseable {
         }
     }
 
-    private final Disk disk;
+    private final DraftDisk disk;
     private final ObjectStore store;
     private final SstFiles files;
     private final int bufferBytes;
     private final Supplier<String> runNames;
     private final Map<Integer, Map<ColumnFamily, Pile>> buckets = new TreeMap<>();
-    private final Set<String> localFiles = new LinkedHashSet<>();
+    private final Map<String, DraftDisk.Checked> localFiles = new LinkedHashMap<>();
     private long bufferedBytes;
 
     /** @param runNames gives names that nobody else uses */
     public SstSorter(Disk disk, ObjectStore store, int blockBytes, int bufferBytes, Supplier<String> runNames) {
-        this.disk = disk;
+        this.disk = new DraftDisk(disk, _ -> {});
         this.store = store;
-        this.files = new SstFiles(disk, store, blockBytes, CACHE_BYTES);
+        this.files = new SstFiles(this.disk, store, blockBytes, CACHE_BYTES);
         this.bufferBytes = bufferBytes;
         this.runNames = runNames;
     }
@@ -126,18 +127,15 @@ public final class SstSorter implements AutoCloseable {
     /** Deletes what it has on the disk. */
     @Override
     public void close() throws IOException {
-        for (String name : List.copyOf(localFiles)) {
+        for (String name : List.copyOf(localFiles.keySet())) {
             delete(name);
         }
     }
 
     private SstView upload(SstFile run) throws IOException {
-        store.upload(run.name(), disk, run.size());
+        store.upload(run.name(), Objects.requireNonNull(localFiles.get(run.name())), run.size());
         delete(run.name());
-        SstView layer = new SstView(run, run.slice());
-        // The checksums of its blocks show whether the disk gave back what was written.
-        files.scan(layer, _ -> true);
-        return layer;
+        return SstView.of(run);
     }
 
     /** For each family that has cells, its runs, newest first. */
@@ -199,7 +197,7 @@ public final class SstSorter implements AutoCloseable {
 
     private String newFile() {
         String name = runNames.get();
-        localFiles.add(name);
+        localFiles.put(name, disk.track(name));
         return name;
     }
 
@@ -207,6 +205,7 @@ public final class SstSorter implements AutoCloseable {
         String name = newFile();
         while (!store.placesInTurn(name, turn)) {
             localFiles.remove(name);
+            disk.untrack(name);
             name = newFile();
         }
         return name;
@@ -219,7 +218,8 @@ public final class SstSorter implements AutoCloseable {
     }
 
     private void delete(String name) throws IOException {
-        if (localFiles.remove(name)) {
+        if (localFiles.remove(name) != null) {
+            disk.untrack(name);
             files.forget(name);
             disk.delete(name);
         }

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.DraftDisk;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -42,6 +43,7 @@ public final class LocalSstFiles {
     private final Set<String> leftovers = new TreeSet<>();
     private final PriorityQueue<Long> sparedFrom = new PriorityQueue<>();
     private final long snapshotBytes;
+    private final DownloadCheck downloads;
     private long nextNumber;
     private boolean detachesSavepoint;
     private boolean closed;
@@ -55,6 +57,11 @@ public final class LocalSstFiles {
         this.disk = new DraftDisk(ports.disk(), uploadPace::await);
         this.files =
                 new SstFiles(disk, ports.store(), settings.blockBytes(), settings.cacheBytes() / INDEX_CACHE_SHARE);
+        this.downloads = new DownloadCheck(ports, files, settings.collectionInterval(), holds::containsKey);
+    }
+
+    public DownloadCheck downloads() {
+        return downloads;
     }
 
     public UploadPace uploadPace() {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.DraftDisk;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;

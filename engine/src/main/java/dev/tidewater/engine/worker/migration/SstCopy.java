@@ -173,6 +173,7 @@ final class SstCopy {
         private final Set<Source> lacking = new HashSet<>();
 
         private final Deque<Extent> toCopy = new ArrayDeque<>();
+        private boolean hasReadStore;
         private int inFlight;
         private long copiedBytes;
         private boolean lacksRoot;
@@ -325,6 +326,7 @@ final class SstCopy {
         }
 
         private void fromStore(Extent piece, Sequel sequel) {
+            hasReadStore = true;
             facilities.ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
             facilities.tally().twinReads++;
             write(piece, sequel, () -> facilities.ports().store().read(name, piece.position(), piece.length()), why -> {
@@ -384,6 +386,9 @@ final class SstCopy {
             facilities.shelf().files().markLocal(layer);
             copied.removeIf(part -> !isInLineage(part));
             copied.add(layer);
+            if (hasReadStore) {
+                facilities.shelf().downloads().onDownloaded(layer);
+            }
             end();
             restore.startIfReady();
             resume();

@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.lsm;
+package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * A disk that remembers checksums of what is written to new runs. Between writing and uploading, the disk has the only
  * copy of a run; a bit that flipped there would otherwise become the durable twin. Thread-safe.
  */
-final class DraftDisk implements Disk {
+public final class DraftDisk implements Disk {
     /** Holds an upload back before it takes some more bytes. */
-    interface Pace {
+    public interface Pace {
         void await(int bytes) throws IOException;
     }
 
@@ -33,18 +33,18 @@ final class DraftDisk implements Disk {
     private final Set<String> written = ConcurrentHashMap.newKeySet();
     private final AtomicLong refusals = new AtomicLong();
 
-    DraftDisk(Disk disk, Pace pace) {
+    public DraftDisk(Disk disk, Pace pace) {
         this.pace = pace;
         this.disk = disk;
     }
 
-    Checked track(String name) {
+    public Checked track(String name) {
         Checked file = new Checked();
         drafts.put(name, file);
         return file;
     }
 
-    void untrack(String name) {
+    public void untrack(String name) {
         drafts.remove(name);
     }
 
@@ -69,12 +69,12 @@ final class DraftDisk implements Disk {
     }
 
     /** Whether this term has written to a file, and not deleted it since. */
-    boolean hasWritten(String name) {
+    public boolean hasWritten(String name) {
         return written.contains(name);
     }
 
     /** How many writes have failed, as on a full disk. */
-    long refusals() {
+    public long refusals() {
         return refusals.get();
     }
 
@@ -96,13 +96,13 @@ final class DraftDisk implements Disk {
     }
 
     /** One new run, which reads back only what was written. */
-    final class Checked implements Disk {
+    public final class Checked implements Disk {
         private final TreeMap<Long, Piece> pieces = new TreeMap<>();
         private volatile boolean damaged;
         private @Nullable Piece current;
         private byte[] currentBytes = new byte[0];
 
-        boolean isDamaged() {
+        public boolean isDamaged() {
             return damaged;
         }
 

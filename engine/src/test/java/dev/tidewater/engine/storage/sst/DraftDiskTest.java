@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.lsm;
+package dev.tidewater.engine.storage.sst;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
