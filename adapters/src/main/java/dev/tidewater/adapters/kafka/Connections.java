@@ -105,6 +105,7 @@ final class Connections implements AutoCloseable {
                 MetadataRecoveryStrategy.NONE,
                 BootstrapConfiguration.DISABLED,
                 /* metadataClusterCheckEnable= */ false);
+        new KeepAlive(settings, timers, byId, this::add).start();
     }
 
     /** The time to allow a request that may carry this much, so that a slow link is not taken for a dead broker. */
@@ -173,7 +174,7 @@ final class Connections implements AutoCloseable {
         long now = timers.nowMillis();
         Endpoint broker = connection.broker();
         roundTrips.onCall(broker, lane);
-        connection.add(new Connection.Call(request, now, timeoutMillis, expired, result -> {
+        add(connection, new Connection.Call(request, now, timeoutMillis, expired, result -> {
             roundTrips.onEnded(broker, lane, now, result instanceof Result.Ok);
             switch (result) {
                 case Result.Ok<AbstractResponse>(AbstractResponse response) -> {
@@ -191,6 +192,10 @@ final class Connections implements AutoCloseable {
             }
             then.accept(Answers.derive(result, response -> Result.ok(responseType.cast(response))));
         }));
+    }
+
+    private void add(Connection connection, Connection.Call call) {
+        connection.add(call);
         busy.add(connection);
     }
 
