@@ -29,6 +29,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Big merges](decisions/big-merges.md)
 - [A failover with the working set in the store](decisions/failover-from-the-store.md)
 - [Large keys](decisions/large-keys.md)
+- [Checking a restore](decisions/checking-a-restore.md)
 
 ## Other people's jobs
 - [Timers that move with their range](decisions/timers.md)
