@@ -3,9 +3,11 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -116,7 +118,7 @@ public final class RangeProcessor {
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
-        this.load = new LoadMeter(start.range().slice(), loop.nanos());
+        this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.verdicts = new Verdicts(workshop, partition);
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -151,6 +153,7 @@ public final class RangeProcessor {
         if (progress != null) {
             workshop.stages().joins().beginTurn(progress);
         }
+        load.beginTurn();
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
             window.forgetLastEvent();
@@ -164,7 +167,9 @@ public final class RangeProcessor {
                 || unsealedFutureRecord().isPresent()) {
             workshop.committer().commitSoon();
         }
-        return window.runAhead(deadlineNanos) || more;
+        more |= window.runAhead(deadlineNanos);
+        load.endTurn();
+        return more;
     }
 
     /** Whether the step's time was up before it could do anything, when it was last asked to process. */
@@ -178,7 +183,10 @@ public final class RangeProcessor {
 
     void tick() {
         state.tick();
-        load.tick(loop.nanos());
+        load.tick(
+                loop.nanos(),
+                position(),
+                PreloadOffsets.contains(position()) ? RangeStatus.UNKNOWN : input.reportedLag(position()));
         if (join != null && !stopped && join.tick(Objects.requireNonNull(timers).peek(), loop.nanos())) {
             workshop.stages().joins().wantProgress();
         }
@@ -291,6 +299,10 @@ public final class RangeProcessor {
     /** The age of the oldest event that no commit has answered yet, or 0 if there is none. {@link #waitsFor} says why it waits. */
     public long oldestEventNanos(long nowNanos) {
         return input.ageNanos(counted.offset(), nowNanos);
+    }
+
+    public Optional<Demand> demand() {
+        return load.demand(sealed.epoch());
     }
 
     /** See {@link InputQueue#unreadNanos}. */
