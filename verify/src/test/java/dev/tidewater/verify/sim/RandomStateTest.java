@@ -18,6 +18,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -130,9 +131,15 @@ class RandomStateTest {
                 case 0, 1, 2, 3, 4 -> order(new Command.Rescale(dice.between(1, 4)));
                 case 5 -> order(new Command.Split(Optional.empty()));
                 case 6 -> order(new Command.Merge(Optional.empty()));
-                case 7 -> dice.pick(cluster.workers()).kill();
+                case 7 -> restart(dice.pick(cluster.workers()));
                 default -> {}
             }
+        }
+
+        private void restart(Machine machine) {
+            machine.kill();
+            runMillis(dice.spread(1, 1_000));
+            cluster.boot(machine);
         }
 
         private void order(Command command) {
