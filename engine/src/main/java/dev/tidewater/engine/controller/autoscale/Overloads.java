@@ -35,6 +35,9 @@ public final class Overloads {
     private long rescuedNanos;
     private long troubledNanos;
 
+    /** Until then the figures still show the last move. */
+    private long measuredFromNanos = Long.MIN_VALUE;
+
     /** @param demands of those of each worker's ranges that a plan could help */
     public void observe(long nowNanos, Map<Term, List<Demand>> demands) {
         behindSinceNanos.keySet().removeIf(worker -> !isBehind(demands.getOrDefault(worker, List.of())));
@@ -57,6 +60,9 @@ public final class Overloads {
      * @param byOneKey whether a hot key is the cause, so that cutting it out helps even if no worker has room
      */
     public boolean isRescueDue(long nowNanos, boolean isSettled, Map<Term, Long> loads, boolean byOneKey) {
+        if (!isSettled) {
+            measuredFromNanos = nowNanos + FIRST_WAIT_NANOS;
+        }
         if (!isSettled || !overloaded.isEmpty()) {
             troubledNanos = nowNanos;
         } else if (nowNanos - troubledNanos >= CALM_NANOS) {
@@ -64,10 +70,11 @@ public final class Overloads {
         }
         double mean =
                 loads.values().stream().mapToLong(Long::longValue).average().orElse(0);
+        boolean anyHasRoom = !behindSinceNanos.keySet().containsAll(loads.keySet());
         boolean wouldHelp = overloaded.stream()
                 .filter(loads::containsKey)
-                .anyMatch(worker -> byOneKey || loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean);
-        if (!isSettled || !wouldHelp || (waitNanos > 0 && nowNanos - rescuedNanos < waitNanos)) {
+                .anyMatch(worker -> byOneKey || (anyHasRoom && loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean));
+        if (nowNanos < measuredFromNanos || !wouldHelp || (waitNanos > 0 && nowNanos - rescuedNanos < waitNanos)) {
             return false;
         }
         rescuedNanos = nowNanos;
