@@ -50,7 +50,10 @@ public enum Feature {
     WRITTEN_KEYS(1),
 
     /** A heartbeat says what arrives for each range, and what that costs. */
-    DEMAND(1);
+    DEMAND(1),
+
+    /** A worker with no ranges says which files its earlier terms have left on its disk. */
+    LEFTOVER_FILES(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
@@ -8,6 +9,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
 import dev.tidewater.engine.wire.Field;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,6 +35,7 @@ import java.util.Optional;
  * @param pendingOutputs what it knows of them, and its assignment does not
  * @param scatteredOutputs the topics in which its results need not keep to its scope
  * @param checkup each is sent once
+ * @param leftoverFiles the {@linkplain #hashOfFile hashes} of those that earlier terms left on its disk, while it has no ranges
  */
 public record Report(
         @Field(1) Readiness stance,
@@ -63,5 +66,12 @@ public record Report(
         @Field(250) List<VerdictReport> verdicts,
         @Field(260) List<PendingOutputs> pendingOutputs,
         @Field(321) List<Demand> demands,
+        @Field(322) List<Integer> leftoverFiles,
         @Field(261) List<String> scatteredOutputs,
-        @Field(350) Optional<Checkup> checkup) {}
+        @Field(350) Optional<Checkup> checkup) {
+
+    /** A few bytes stand for a name, since a collision can only make a plan a little worse. */
+    public static int hashOfFile(String name) {
+        return Keys.hash(name.getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -148,8 +148,17 @@ final class HeartbeatBuilder {
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending,
                 demands(),
+                leftoverFiles(),
                 outputs.scatteredTopics(),
                 checkup);
+    }
+
+    private List<Integer> leftoverFiles() {
+        return ranges.isEmpty() && facilities.features().has(Feature.LEFTOVER_FILES)
+                ? facilities.shelf().leftovers().stream()
+                        .map(Report::hashOfFile)
+                        .toList()
+                : List.of();
     }
 
     private List<Demand> demands() {

@@ -13,7 +13,6 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,18 +99,6 @@ class MovingAgainTest extends StagedJob {
                             || call.request() instanceof Request.ReadSpan);
         }
         return true;
-    }
-
-    private Map<Range, String> owners() {
-        world.timeline().runFor(Timeline.SECONDS);
-        Map<Range, String> owners = new TreeMap<>();
-        operator.status()
-                .orElseThrow()
-                .workers()
-                .forEach(worker -> worker.ranges()
-                        .forEach(
-                                range -> owners.put(range.range(), worker.info().id())));
-        return owners;
     }
 
     private void rescale(int... sizes) {

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Request;
@@ -17,12 +18,15 @@ import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.jobs.LedgerOracle;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -98,6 +102,18 @@ abstract class StagedJob {
 
     void await(String goal, BooleanSupplier reached) {
         progress.await(goal, () -> reached.getAsBoolean() ? Optional.empty() : Optional.of("it has not come"));
+    }
+
+    Map<Range, String> owners() {
+        world.timeline().runFor(Timeline.SECONDS);
+        Map<Range, String> owners = new TreeMap<>();
+        operator.status()
+                .orElseThrow()
+                .workers()
+                .forEach(worker -> worker.ranges()
+                        .forEach(
+                                range -> owners.put(range.range(), worker.info().id())));
+        return owners;
     }
 
     Set<String> controllerHosts() {

@@ -109,9 +109,17 @@ public final class Admissions {
                 .map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(context.topics().journal(), why));
     }
 
+    public boolean isAnyUnderWay() {
+        return !underWay.isEmpty();
+    }
+
     /** Whether workers have stopped arriving, so that one plan can take them all. */
     public boolean isQuiet() {
-        return context.nanos() - lastAdmissionNanos > context.failureTimeoutNanos() / 2;
+        return isQuietFor(context.failureTimeoutNanos() / 2);
+    }
+
+    public boolean isQuietFor(long nanos) {
+        return context.nanos() - lastAdmissionNanos > nanos;
     }
 
     /** Whether a term has a journal partition, or a worker that is being admitted. */

@@ -42,6 +42,13 @@ final class Candidates {
         return workers.isEmpty() ? active() : workers;
     }
 
+    /** These spares and the workers that stay, without as many of the emptiest of those as would be too many. */
+    List<Term> makingRoomFor(List<Term> spares, int room) {
+        return Stream.concat(spares.stream(), new FrozenCopies(state, roster).emptiestLast(staying()).stream())
+                .limit(room)
+                .toList();
+    }
+
     /** Some workers, oldest first, cut down to a number or made up to it from other roles, the warm before the cold. */
     List<Term> fill(List<Term> workers, int wanted, List<Role> roles) {
         Stream<Term> others = roles.stream()

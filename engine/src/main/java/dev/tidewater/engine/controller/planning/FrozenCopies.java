@@ -63,10 +63,11 @@ final class FrozenCopies {
     }
 
     private boolean isWhole(EpochState tenure) {
-        return state.overlapping(tenure.range())
-                .findFirst()
-                .orElseThrow()
-                .epoch()
-                .equals(tenure.epoch());
+        return (!tenure.isCurrent() || roster.hasLanded(tenure))
+                && state.overlapping(tenure.range())
+                        .findFirst()
+                        .orElseThrow()
+                        .epoch()
+                        .equals(tenure.epoch());
     }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The current ranges with their load and size: as reported, or else as last known or as inherited. */
 final class Holdings {
@@ -93,21 +94,23 @@ final class Holdings {
 
     private List<Holding> current(Function<Range, Optional<RangeLoad>> loadOf) {
         knownBytes.keySet().removeIf(epoch -> !state.isCurrent(epoch));
+        Leftovers leftovers = new Leftovers(state, roster);
         return state.tenures().stream()
                 .filter(EpochState::isCurrent)
-                .map(tenure -> holdingOf(tenure, loadOf.apply(tenure.range())))
+                .map(tenure -> holdingOf(tenure, loadOf.apply(tenure.range()), leftovers))
                 .sorted(Comparator.comparing(Holding::range))
                 .toList();
     }
 
-    private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load) {
+    private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load, Leftovers leftovers) {
         return new Holding(
                 tenure.range(),
                 Optional.of(tenure.owner()).filter(roster::isAlive),
                 load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
                 load.map(known -> hotKeysOf(tenure.range().partition(), known)).orElse(List.of()),
                 bytesOf(tenure),
-                copies.of(tenure));
+                Stream.concat(copies.of(tenure).stream(), leftovers.copiesOf(tenure).stream())
+                        .toList());
     }
 
     private List<Holding.HotKey> hotKeysOf(int partition, RangeLoad load) {

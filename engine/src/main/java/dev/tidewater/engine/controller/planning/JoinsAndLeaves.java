@@ -31,6 +31,7 @@ final class JoinsAndLeaves {
     private final Proposer proposer;
     private final SharedFailover sharedFailover;
     private final Admissions admissions;
+    private final Restarts restarts;
     private final boolean useAllWorkers;
     private final BiConsumer<Member, String> fence;
     private final Debouncer<Term> stops;
@@ -43,6 +44,7 @@ final class JoinsAndLeaves {
             LeaderContext context,
             Plans plans,
             Admissions admissions,
+            Restarts restarts,
             boolean useAllWorkers,
             BiConsumer<Member, String> fence) {
         this.context = context;
@@ -52,6 +54,7 @@ final class JoinsAndLeaves {
         this.proposer = plans.proposer();
         this.sharedFailover = plans.sharedFailover();
         this.admissions = admissions;
+        this.restarts = restarts;
         this.useAllWorkers = useAllWorkers;
         this.fence = fence;
         this.inheritedPlan = state.plan().number();
@@ -89,10 +92,25 @@ final class JoinsAndLeaves {
         } else if (vacancies && !sharedFailover.isUnderWay(staying)) {
             fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
         }
+        if (!candidates.hasOrphans()) {
+            takeBack(restarts.returned());
+        }
         if (mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
             mayHaveInheritedAnIdleWorker = shareWithIdleWorkers().isPresent();
             plans.enactWhenIntroduced(this::shareWithIdleWorkers);
         }
+    }
+
+    private void takeBack(List<Term> returned) {
+        if (!returned.isEmpty()) {
+            List<Term> workers = candidates.makingRoomFor(returned, room());
+            plans.enact(
+                    proposer.balance(subjectFor(returned) + " back with state", wantedWith(workers), workers), true);
+        }
+    }
+
+    private String subjectFor(List<Term> workers) {
+        return workers.size() == 1 ? state.member(workers.getFirst()).id() + " is" : workers.size() + " workers are";
     }
 
     private void fillVacancies(List<Term> staying, boolean isWorthAPlan) {
@@ -108,10 +126,13 @@ final class JoinsAndLeaves {
 
     private void rehome(List<Term> staying) {
         if (staying.isEmpty()) {
-            List<Term> workers = anyone(room());
-            if (!workers.isEmpty() && (workers.size() == room() || admissions.isQuiet())) {
+            List<Term> workers = restarts.toStartOn(room());
+            if (!workers.isEmpty()) {
                 plans.enact(joined(workers), true);
             }
+        } else if (restarts.areAllGone(staying)) {
+            // They are about to be fenced, and then one plan takes all the ranges.
+            return;
         } else if (staying.stream().allMatch(candidates::isOutdated)) {
             // None of them may take what newer code has held, so somebody else must, even if that makes one too many.
             int count = Math.max(staying.size() + 1, candidates.wanted());
@@ -137,9 +158,7 @@ final class JoinsAndLeaves {
         if (leaving.isEmpty() || workers.isEmpty()) {
             return Optional.empty();
         }
-        String who =
-                leaving.size() == 1 ? state.member(leaving.getFirst()).id() + " is" : leaving.size() + " workers are";
-        return Optional.of(proposer.balance(who + " stopping", wantedWith(workers), workers));
+        return Optional.of(proposer.balance(subjectFor(leaving) + " stopping", wantedWith(workers), workers));
     }
 
     /**

@@ -45,7 +45,8 @@ public final class Planning {
         this.state = context.state();
         this.roster = roster;
         this.orders = new CommandQueue(context, plans, introductions);
-        this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, scaling.useAllWorkers(), fence);
+        Restarts restarts = new Restarts(context, roster, admissions, plans.candidates(), plans.holdings());
+        this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, restarts, scaling.useAllWorkers(), fence);
         this.autopilot = new Autoscaler(context, roster, plans, loads, scaling);
     }
 

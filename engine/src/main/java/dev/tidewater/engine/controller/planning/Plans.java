@@ -126,6 +126,10 @@ final class Plans {
         return candidates;
     }
 
+    Holdings holdings() {
+        return holdings;
+    }
+
     Proposer proposer() {
         return proposer;
     }

@@ -33,6 +33,11 @@ final class SharedFailover {
         this.holdings = holdings;
     }
 
+    /** In bytes, for one worker. */
+    static long muchState(LeaderContext context) {
+        return MIN_SNAPSHOTS_OF_STATE * context.settings().snapshotJournalBytes();
+    }
+
     /** Decides for the ranges that have no owner now, and returns whether the survivors are to share them. */
     boolean beginIfWorthIt(List<Term> survivors) {
         List<EpochState> orphans = context.state().tenures().stream()
@@ -45,8 +50,7 @@ final class SharedFailover {
         // One that fails meanwhile counts with those that have not been replaced.
         long missing = Math.max(failed, context.state().plan().wantedWorkers() - survivors.size());
         boolean isWorthIt =
-                bytes > failed * MIN_SNAPSHOTS_OF_STATE * context.settings().snapshotJournalBytes()
-                        && survivors.size() >= missing * MIN_SURVIVORS_PER_FAILURE;
+                bytes > failed * muchState(context) && survivors.size() >= missing * MIN_SURVIVORS_PER_FAILURE;
         untilNanos =
                 isWorthIt ? context.nanos() + context.settings().moveDeadline().toNanos() : Long.MIN_VALUE;
         sharers = survivors;

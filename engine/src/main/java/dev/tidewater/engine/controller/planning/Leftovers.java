@@ -1,0 +1,92 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The files that workers with no ranges have on their disks from earlier terms, as reported just now. It is only a hint: a file may be
+ * incomplete, and its worker checks it before using it.
+ */
+final class Leftovers {
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final Map<Integer, List<Term>> holders = new HashMap<>();
+
+    Leftovers(ControlState state, HeartbeatTracker roster) {
+        this.state = state;
+        this.roster = roster;
+        for (Member member : state.members()) {
+            roster.reportOf(member.term())
+                    .filter(_ -> roster.isAlive(member.term()))
+                    .map(Report::leftoverFiles)
+                    .orElse(List.of())
+                    .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1))
+                            .add(member.term()));
+        }
+    }
+
+    /** The workers that have most of the bytes of some stretch of a range, and first the one that has the most. */
+    List<Holding.Copy> copiesOf(EpochState tenure) {
+        if (holders.isEmpty()) {
+            return List.of();
+        }
+        List<SstView> layers = layersOf(tenure, tenure.range().slice()).toList();
+        Map<Term, List<SstView>> held = new TreeMap<>();
+        for (SstView layer : layers) {
+            holders.getOrDefault(Report.hashOfFile(layer.run().name()), List.of())
+                    .forEach(holder ->
+                            held.computeIfAbsent(holder, _ -> new ArrayList<>()).add(layer));
+        }
+        return held.entrySet().stream()
+                .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
+                .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
+                .map(own -> new Holding.Copy(hullOf(own.getValue()), own.getKey()))
+                .toList();
+    }
+
+    /** Those of its latest checkpoint that the leader knows of, or else those that it began with. */
+    private Stream<SstView> layersOf(EpochState tenure, Slice slice) {
+        return tenure.closing()
+                .or(() -> roster.reportOf(tenure.owner()).stream()
+                        .flatMap(report -> report.restatement().checkpoints().stream())
+                        .filter(checkpoint -> checkpoint.epoch().equals(tenure.epoch()))
+                        .findFirst())
+                .or(() -> state.fallbackOf(tenure.epoch()))
+                .map(checkpoint -> within(slice, checkpoint.layers()))
+                .orElseGet(() -> tenure.predecessors().stream()
+                        .flatMap(epoch -> state.findTenure(epoch).stream())
+                        .filter(earlier -> earlier.range().slice().overlaps(slice))
+                        .flatMap(earlier ->
+                                layersOf(earlier, earlier.range().slice().intersect(slice))));
+    }
+
+    private static Stream<SstView> within(Slice slice, List<SstView> layers) {
+        return layers.stream()
+                .filter(layer -> layer.slice().overlaps(slice))
+                .map(layer -> new SstView(layer.run(), layer.slice().intersect(slice)));
+    }
+
+    private static Slice hullOf(List<SstView> layers) {
+        return new Slice(
+                layers.stream().mapToInt(layer -> layer.slice().from()).min().orElseThrow(),
+                layers.stream().mapToInt(layer -> layer.slice().until()).max().orElseThrow());
+    }
+
+    private static long bytesOf(Stream<SstView> layers) {
+        return layers.mapToLong(SstView::bytes).sum();
+    }
+}

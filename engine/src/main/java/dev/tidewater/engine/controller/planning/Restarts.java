@@ -1,0 +1,148 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.controller.autoscale.Debouncer;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.membership.Admissions;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Chooses the workers for a plan after a restart, of the whole job or of one worker, so that each gets back what its disk holds. */
+final class Restarts {
+    /** A whole restart waits this many failure timeouts for the next worker, and eight times as many in all. */
+    private static final int QUIET_TIMEOUTS = 5;
+
+    /** A worker that fails again within this time may be failing because of its ranges, and does not get them back early. */
+    private static final long BETWEEN_RETURNS_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final Admissions admissions;
+    private final Candidates candidates;
+    private final Holdings holdings;
+    private final Debouncer<Term> arrivals;
+    private final Set<Term> examined = new HashSet<>();
+    private final Map<String, Long> returnedNanos = new HashMap<>();
+
+    Restarts(
+            LeaderContext context,
+            HeartbeatTracker roster,
+            Admissions admissions,
+            Candidates candidates,
+            Holdings holdings) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.admissions = admissions;
+        this.candidates = candidates;
+        this.holdings = holdings;
+        Duration quiet = context.settings().failureTimeout().multipliedBy(QUIET_TIMEOUTS);
+        this.arrivals = new Debouncer<>(quiet, quiet.multipliedBy(8));
+    }
+
+    /** Whether workers are restarting and none of these active ones is heard, so that a failover to them would be in vain. */
+    boolean areAllGone(List<Term> active) {
+        return !admissions.waitingIds().isEmpty() && active.stream().noneMatch(roster::isResponsive);
+    }
+
+    /** The workers to start a job on that has no active one. There are none while it is better to wait for more. */
+    List<Term> toStartOn(int room) {
+        List<Term> here = candidates.fill(List.of(), Integer.MAX_VALUE, List.of(Role.SPARE, Role.LEAVING));
+        boolean isOverdue = arrivals.isComplete(Set.copyOf(here), false, context.nanos());
+        if (here.isEmpty() || (here.size() < room && !admissions.isQuiet())) {
+            return List.of();
+        }
+        if (!isOverdue && areMoreComing()) {
+            return List.of();
+        }
+        Map<Term, Long> held = bytesOnDisks(currentTenures());
+        boolean mayMoreCome = !isOverdue && !admissions.isQuietFor(QUIET_TIMEOUTS * context.failureTimeoutNanos());
+        if (mayMoreCome
+                && isWorthWaiting(
+                        here.size(),
+                        held.values().stream().mapToLong(Long::longValue).sum())) {
+            return List.of();
+        }
+        return here.stream()
+                .sorted(Comparator.comparing(worker -> !held.containsKey(worker)))
+                .limit(room)
+                .toList();
+    }
+
+    /** The spares that have just come back with much of the state that other workers are still fetching from the store. */
+    List<Term> returned() {
+        List<Term> spares = candidates.fill(List.of(), Integer.MAX_VALUE, List.of(Role.SPARE));
+        examined.removeIf(term -> !roster.isAlive(term));
+        List<Term> fresh =
+                spares.stream().filter(term -> !examined.contains(term)).toList();
+        examined.addAll(fresh);
+        List<EpochState> recovering = fresh.isEmpty()
+                ? List.of()
+                : currentTenures().filter(this::isRecovering).toList();
+        if (recovering.isEmpty()) {
+            return List.of();
+        }
+        Map<Term, Long> held = bytesOnDisks(recovering.stream());
+        returnedNanos.values().removeIf(nanos -> context.nanos() - nanos > BETWEEN_RETURNS_NANOS);
+        List<Term> returned = fresh.stream()
+                .filter(term -> held.getOrDefault(term, 0L) > SharedFailover.muchState(context))
+                .filter(term -> !returnedNanos.containsKey(state.member(term).id()))
+                .toList();
+        returned.forEach(term -> returnedNanos.put(state.member(term).id(), context.nanos()));
+        return returned;
+    }
+
+    /** A restarted worker can join only when its last term has been closed, and can be given ranges only when it has committed. */
+    private boolean areMoreComing() {
+        return !admissions.waitingIds().isEmpty()
+                || admissions.isAnyUnderWay()
+                || state.members().stream()
+                        .anyMatch(member -> member.role() == Role.SPARE
+                                && roster.isAlive(member.term())
+                                && roster.isUntried(member.term()));
+    }
+
+    /** Whether much state would otherwise move twice, or be fetched from the store. The failover of a lone worker never waits for its disk. */
+    private boolean isWorthWaiting(int workers, long bytesOnDisks) {
+        long bytes = bytesOf(currentTenures());
+        long atStake =
+                workers < candidates.wanted() ? bytes : candidates.owners().size() > 1 ? bytes - bytesOnDisks : 0;
+        return atStake > SharedFailover.muchState(context);
+    }
+
+    private boolean isRecovering(EpochState tenure) {
+        return !roster.hasLanded(tenure)
+                && state.overlapping(tenure.range())
+                        .noneMatch(earlier -> !earlier.isCurrent() && roster.isAlive(earlier.owner()));
+    }
+
+    private Map<Term, Long> bytesOnDisks(Stream<EpochState> tenures) {
+        Leftovers leftovers = new Leftovers(state, roster);
+        Map<Term, Long> bytes = new HashMap<>();
+        tenures.forEach(tenure -> leftovers.copiesOf(tenure).stream()
+                .limit(1)
+                .forEach(copy -> bytes.merge(copy.holder(), holdings.bytesOf(tenure, copy.slice()), Long::sum)));
+        return bytes;
+    }
+
+    private long bytesOf(Stream<EpochState> tenures) {
+        return tenures.mapToLong(
+                        tenure -> holdings.bytesOf(tenure, tenure.range().slice()))
+                .sum();
+    }
+
+    private Stream<EpochState> currentTenures() {
+        return state.tenures().stream().filter(EpochState::isCurrent);
+    }
+}

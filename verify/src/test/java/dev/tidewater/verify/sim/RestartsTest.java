@@ -1,0 +1,92 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Weather;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Workers that restart with their disks get their own ranges back. */
+class RestartsTest extends StagedJob {
+    private Map<Range, String> atFirst = Map.of();
+    private long firstPlan;
+
+    /** With snapshots this small, a few keys count as much state. */
+    RestartsTest() {
+        super(Scenario.ofFleet(8, Sizes.settings(Settings.DEFAULTS.commitBytes(), Settings.DEFAULTS.cacheBytes(), 2)));
+    }
+
+    @BeforeEach
+    void startAndSaveEverything() {
+        startAndServeEveryKey();
+
+        world.timeline().runFor(3 * Timeline.SECONDS);
+        atFirst = owners();
+        firstPlan = status().plan().number();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aWholeRestartMakesOnePlan(int secondsBetweenWorkers) {
+        cluster.machines().forEach(Machine::kill);
+        cluster.controllers().forEach(cluster::boot);
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        for (Machine worker : sparesFirst()) {
+            cluster.boot(worker);
+            world.timeline().runFor(secondsBetweenWorkers * Timeline.SECONDS);
+        }
+
+        assertAllAreHomeAndCopiedNothing(cluster.workers());
+        assertThat(status().plan().number()).isEqualTo(firstPlan + 1);
+    }
+
+    @Test
+    void aWorkerThatComesBackWhileItsFailoverIsUnderWayEndsIt() {
+        Machine worker = cluster.workers().stream()
+                .filter(it -> it.workerId().equals(atFirst.get(Range.whole(0))))
+                .findFirst()
+                .orElseThrow();
+        Runnable mend = world.weather().raise(Weather.Mishap.STORE_SLOW, 1);
+        worker.kill();
+        await("the failover", () -> status().plan().number() > firstPlan);
+        cluster.boot(worker);
+        await("its return", () -> status().plan().reason().contains("back with"));
+        mend.run();
+
+        assertAllAreHomeAndCopiedNothing(List.of(worker));
+        assertThat(status().plan().number()).isEqualTo(firstPlan + 2);
+    }
+
+    private void assertAllAreHomeAndCopiedNothing(List<Machine> restarted) {
+        await("a new plan", () -> status().plan().number() > firstPlan);
+        progress.await("the job to be at rest", progress::unrest);
+        assertThat(owners()).isEqualTo(atFirst);
+        assertThat(status().workers())
+                .filteredOn(worker -> restarted.stream()
+                        .anyMatch(it -> it.workerId().equals(worker.info().id())))
+                .extracting(worker -> worker.counters().movedBytes())
+                .containsOnly(0L);
+        serveEveryKey();
+    }
+
+    private List<Machine> sparesFirst() {
+        return cluster.workers().stream()
+                .sorted(Comparator.comparing(worker -> atFirst.containsValue(worker.workerId())))
+                .toList();
+    }
+
+    private JobStatus status() {
+        return operator.status().orElseThrow();
+    }
+}
