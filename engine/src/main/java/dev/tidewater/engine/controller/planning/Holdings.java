@@ -109,7 +109,7 @@ final class Holdings {
                 load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
                 load.map(known -> hotKeysOf(tenure.range().partition(), known)).orElse(List.of()),
                 bytesOf(tenure),
-                Stream.concat(copies.of(tenure).stream(), leftovers.copiesOf(tenure).stream())
+                Stream.concat(leftovers.copiesOf(tenure).stream(), copies.of(tenure).stream())
                         .toList());
     }
 
