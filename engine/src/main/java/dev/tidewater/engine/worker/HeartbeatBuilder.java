@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.commit.TermOutputs;
+import dev.tidewater.engine.worker.lsm.DiskCache;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.TroubleLog;
 import dev.tidewater.engine.worker.migration.TermContext;
@@ -115,6 +116,7 @@ final class HeartbeatBuilder {
                 .toList();
         TermOutputs outputs = committer.outputs();
         List<PendingOutputs> pending = outputs.unloggedPending();
+        DiskCache disk = facilities.shelf().cache();
         return new Report(
                 stance.get(),
                 committer.restatement(),
@@ -124,7 +126,9 @@ final class HeartbeatBuilder {
                         .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
-                facilities.tally().toCounters(facilities.memory().usedBytes()),
+                facilities
+                        .tally()
+                        .toCounters(facilities.memory().usedBytes(), disk.capacityBytes(), disk.leftOutBytes()),
                 problems.get(),
                 vitals,
                 workshop.skips().skippedTimers(),
