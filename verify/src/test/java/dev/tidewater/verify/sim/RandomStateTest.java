@@ -50,7 +50,7 @@ class RandomStateTest {
     @Test
     void everyEventReadsWhatPlainCollectionsWouldGiveIt() {
         Trace.silence();
-        LongStream.rangeClosed(Long.getLong("from", 1), Long.getLong("to", 4)).forEach(seed -> new Run(seed).run());
+        LongStream.rangeClosed(Long.getLong("from", 1), Long.getLong("to", 5)).forEach(seed -> new Run(seed).run());
 
         assertThat(seen)
                 .contains(CoverageMark.CALL_REHEARSED, CoverageMark.MAP_LOADED_IN_BULK, CoverageMark.RANGE_CAME_HOME);

@@ -65,13 +65,13 @@ public final class MigrationSource {
             case Request.ReadSpan read ->
                 pacer.answer(
                         CopyRank.SPANS,
-                        pacer.usualBytes(),
-                        () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
+                        MigrationThrottle.UNKNOWN_BYTES,
+                        () -> givePiece(read.span().epoch(), reply, state -> sections(state, read)));
             case Request.ReadWorkingSet read ->
                 pacer.answer(
                         partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
-                        pacer.usualBytes(),
-                        () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
+                        MigrationThrottle.UNKNOWN_BYTES,
+                        () -> givePiece(read.epoch(), reply, state -> workingSet(state, read)));
             case Request.ReadRun read
             when !canGive(read) ->
                 reply.accept(
@@ -79,6 +79,10 @@ public final class MigrationSource {
             case Request.ReadRun read ->
                 pacer.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> readRun(read, reply));
         }
+    }
+
+    private void givePiece(Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
+        with(epoch, reply, state -> reply.andThen(facilities.pacer()::chargeFor).accept(piece.apply(state)));
     }
 
     private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import java.time.Duration;
 import java.util.Comparator;
@@ -20,6 +21,12 @@ import java.util.function.Supplier;
  * and not received.
  */
 public final class MigrationThrottle {
+    /**
+     * The size of a piece that is {@linkplain #chargeFor charged} once it exists. A chain of orders leaves hundreds of tiny spans, and
+     * a range may be stopped until it has them, so they must not count as a chunk each.
+     */
+    static final int UNKNOWN_BYTES = 0;
+
     /** A busy loop comes to its timers late, and the copy may make up for that much. */
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -134,8 +141,7 @@ public final class MigrationThrottle {
         return rate.hasReserve();
     }
 
-    /** The size to assume for a piece whose own is not known beforehand. */
-    int usualBytes() {
+    private int usualBytes() {
         return settings.transferChunkBytes();
     }
 
@@ -170,13 +176,30 @@ public final class MigrationThrottle {
     void ask(Supplier<CopyRank> rank, int bytes, Ask ask) {
         long serial = nextSerial++;
         enqueue(new Turn(rank.get(), rank, serial, loop.nanos(), bytes, () -> {
-            flights.put(serial, new Flight(loop.nanos(), bytes));
+            flights.put(serial, new Flight(loop.nanos(), bytes == UNKNOWN_BYTES ? usualBytes() : bytes));
             ask.send(() -> {
                 flights.remove(serial);
                 scheduleTurn();
             });
         }));
         scheduleTurn();
+    }
+
+    void chargeFor(Response piece) {
+        charge(
+                switch (piece) {
+                    case Response.Sections span ->
+                        span.sections().stream()
+                                .mapToInt(section -> section.length)
+                                .sum();
+                    // Each piece but the last has cost a chunk's work, even if its search found few keys.
+                    case Response.WorkingSet keys when keys.nextPosition() >= 0 -> usualBytes();
+                    case Response.WorkingSet keys ->
+                        keys.packedKeys().stream()
+                                .mapToInt(key -> key.key().length + key.pages().length)
+                                .sum();
+                    default -> 0;
+                });
     }
 
     private void enqueue(Turn ask) {
@@ -224,13 +247,16 @@ public final class MigrationThrottle {
     }
 
     private void take(Turn turn) {
-        freeAtNanos =
-                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / rate.bytesPerSecond());
-        window.onTransferred(turn.bytes());
+        charge(turn.bytes());
         if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
             window.onCopyAwaited();
         }
         turn.action().run();
+    }
+
+    private void charge(int bytes) {
+        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecond());
+        window.onTransferred(bytes);
     }
 
     /** An asker that waited any longer would take this node for dead, and send even its misses to the store. */

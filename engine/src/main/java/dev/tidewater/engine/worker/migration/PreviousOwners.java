@@ -165,7 +165,11 @@ final class PreviousOwners {
     <T extends Response> void askPaced(
             CopyRank rank, Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
         MigrationThrottle pacer = facilities.pacer();
-        pacer.ask(() -> rank, pacer.usualBytes(), ended -> askInBulk(source, request, answer, ended, then));
+        Consumer<Optional<T>> charge = piece -> piece.ifPresent(pacer::chargeFor);
+        pacer.ask(
+                () -> rank,
+                MigrationThrottle.UNKNOWN_BYTES,
+                ended -> askInBulk(source, request, answer, ended, charge.andThen(then)));
     }
 
     /**
