@@ -79,7 +79,7 @@ class BlockedJobIT {
         assertThat(command).endsWith("--offset", Long.toString(offset));
         assertThat(cluster.run("status", "--check").exitCode()).isEqualTo(3);
         assertThat(metric("job_healthy")).isZero();
-        assertThat(cluster.run("status").output()).contains("docs/runbook.md explains: record-blocked");
+        assertThat(cluster.run("status").succeeds()).contains("docs/runbook.md explains: record-blocked");
         assertThat(metric("job_problems_by_code{code=\"record-blocked\"}")).isOne();
         assertThat(metric("job_problems_by_code{code=\"journal-lost\"}")).isZero();
         assertThat(metric("job_blocked_ranges")).isOne();
