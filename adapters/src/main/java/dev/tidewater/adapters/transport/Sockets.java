@@ -224,7 +224,7 @@ final class Sockets implements AutoCloseable {
         return peer.text().substring(0, Math.max(0, peer.text().lastIndexOf(':')));
     }
 
-    private static InetSocketAddress resolve(Address peer) throws UnknownHostException {
+    static InetSocketAddress resolve(Address peer) throws UnknownHostException {
         try {
             int port = Integer.parseInt(peer.text().substring(peer.text().lastIndexOf(':') + 1));
             return new InetSocketAddress(InetAddress.getByName(host(peer)), port);

@@ -5,11 +5,13 @@ import dev.tidewater.engine.port.Network;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Network} of a real node. Its methods may be called from any thread. */
@@ -68,6 +70,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
     @Override
     public void listen(Listener listener) {
         this.listener = listener;
+    }
+
+    @Override
+    public void knock(Address peer, Duration timeout, Consumer<Knock> then) {
+        Knocker.knock(peer, timeout, answer -> loop.execute(() -> then.accept(answer)));
     }
 
     @Override

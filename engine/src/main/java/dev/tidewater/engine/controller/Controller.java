@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Obstacle;
 import dev.tidewater.engine.controller.log.Standby;
+import dev.tidewater.engine.controller.log.StandbyRoster;
 import dev.tidewater.engine.controller.log.UnansweredWorkers;
 import dev.tidewater.engine.controller.log.UnreachedPartitions;
 import dev.tidewater.engine.controller.membership.ControllerPoll;
@@ -57,6 +58,7 @@ public final class Controller {
     private final OwnCode ownCode;
     private final UnansweredWorkers unanswered;
     private final UnreachedPartitions unreached;
+    private final StandbyRoster roster;
     private Consumer<Boolean> onVetted = _ -> {};
     private @Nullable Leader leader;
 
@@ -86,6 +88,7 @@ public final class Controller {
         this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
         this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
         this.unreached = new UnreachedPartitions(ports, settings);
+        this.roster = new StandbyRoster(ports, settings);
         this.obstacle = new Obstacle(ports.loop());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers).knowing(job);
     }
@@ -118,6 +121,7 @@ public final class Controller {
                 new Controller(ports, settings, jobName, job, controllers, origin, scaling, site, levels);
         OwnJob.watch(ports, settings, controller.topics, controller.exchange, () -> {});
         controller.standBy();
+        controller.client.keepRoutesOf(controller.job);
         return controller;
     }
 
@@ -148,6 +152,7 @@ public final class Controller {
             @Override
             public void onNotice(Message.Notice notice) {
                 unanswered.onNotice(notice);
+                roster.onNotice(notice);
             }
 
             @Override
@@ -189,6 +194,11 @@ public final class Controller {
                     @Override
                     public UnreachedPartitions unreached() {
                         return unreached;
+                    }
+
+                    @Override
+                    public StandbyRoster roster() {
+                        return roster;
                     }
                 },
                 trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));
@@ -244,6 +254,7 @@ public final class Controller {
                                     scaling,
                                     site,
                                     new ControllerPoll(context, controllers, levels),
+                                    roster,
                                     generation)));
         });
     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.StandbyRoster;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.Assignments;
 import dev.tidewater.engine.controller.membership.Challenges;
@@ -96,13 +97,14 @@ final class Leader implements RpcEndpoint.Handler {
             Scaling scaling,
             Site site,
             ControllerPoll controllers,
+            StandbyRoster overheard,
             long generation) {
         this.id = id;
         StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
         this.context = unguarded.withPorts(guard.ports());
         this.state = context.state();
         this.decisions = context.decisions();
-        this.roster = new HeartbeatTracker(context);
+        this.roster = new HeartbeatTracker(context, overheard);
         Markers markers = new Markers(unguarded, guard, generation);
         Challenges challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
@@ -112,7 +114,8 @@ final class Leader implements RpcEndpoint.Handler {
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, roster);
-        this.detector = new FailureDetector(context, roster, admissions, audit::hasFoundLosses, this::fence);
+        this.detector =
+                new FailureDetector(context, roster, admissions, audit::hasFoundLosses, guard::answersNow, this::fence);
         this.closingTerms = new ClosingTerms(context);
         this.stuck = new StuckWorkers(context);
         this.hungCalls = new HungCalls(context, roster, stuck, copies);
@@ -168,8 +171,14 @@ final class Leader implements RpcEndpoint.Handler {
     }
 
     static Leader start(
-            LeaderContext context, JobId id, Scaling scaling, Site site, ControllerPoll controllers, long generation) {
-        Leader leader = new Leader(context, id, scaling, site, controllers, generation);
+            LeaderContext context,
+            JobId id,
+            Scaling scaling,
+            Site site,
+            ControllerPoll controllers,
+            StandbyRoster overheard,
+            long generation) {
+        Leader leader = new Leader(context, id, scaling, site, controllers, overheard, generation);
         context.decisions().beforeEach(event -> {
             leader.copies.onEvent(event);
             leader.overview.onEvent(event);
@@ -232,7 +241,8 @@ final class Leader implements RpcEndpoint.Handler {
     @Override
     public void onRequest(Request request, Consumer<Response> reply) {
         switch (request) {
-            case Request.Locate(String stage, byte[] key) -> reply.accept(overview.locate(stage, key));
+            case Request.Locate(String stage, byte[] key, Optional<Long> knownPlan) ->
+                reply.accept(overview.locate(stage, key, knownPlan));
             case Request.OfSavepoints _
             when decisions.isBacklogged() ->
                 reply.accept(new Response.Declined("the leading controller " + decisions.delay()));

@@ -108,9 +108,16 @@ public sealed interface Request {
     /** Requests to the controller. */
     sealed interface OfController extends Request {}
 
-    /** Who owns this key's partition? Answered with {@link Response.Owners}. */
+    /** Who owns this key's partition, and if there is a later plan than a known one, who owns the stage's others? Answered with {@link Response.Owners}. */
     @Case(11)
-    record Locate(@Field(1) String stage, @Field(2) byte[] key) implements OfController {}
+    record Locate(
+            @Field(1) String stage,
+            @Field(2) byte[] key,
+            @Field(350) Optional<Long> knownPlan) implements OfController {
+        public Locate(String stage, byte[] key) {
+            this(stage, key, Optional.empty());
+        }
+    }
 
     /** Answered with {@link Response.Status}. */
     @Case(12)

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -41,8 +42,15 @@ public sealed interface Response {
             @Field(1) String instance,
             @Field(2) String partitioner,
             @Field(3) int partitions,
-            @Field(4) List<Grant.Source> owners)
+            @Field(4) List<Grant.Source> owners,
+            @Field(350) Optional<AllOwners> all)
             implements Response {}
+
+    /** The owners of all a stage's ranges, as of a plan. */
+    record AllOwners(
+            @Field(1) long plan,
+            @Field(2) StageIds ids,
+            @Field(3) List<Grant.Source> owners) {}
 
     @Case(9)
     record Status(@Field(1) JobStatus status) implements Response {}

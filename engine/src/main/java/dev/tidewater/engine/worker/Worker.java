@@ -97,6 +97,7 @@ public final class Worker {
             Runnable onDismissed) {
         Worker worker = new Worker(ports, settings, jobName, job, info, controllers, onDismissed);
         worker.diskWatch.start();
+        worker.client.keepRoutesOf(worker.job);
         OwnJob.watch(ports, settings, worker.topics, worker.exchange, worker::beginLife);
         return worker;
     }

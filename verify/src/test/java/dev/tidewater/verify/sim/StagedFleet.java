@@ -167,6 +167,8 @@ abstract class StagedFleet {
         return Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                 .keeping(COUNT)
                 .writing(COUNTS)
+                .answering((_, state) ->
+                        Codecs.STRING.encode(state.state(COUNT).orElse(0L).toString()))
                 .process((key, _, context) -> {
                     if (hotEventsPerRound > 0 && key.equals(HOT_KEY)) {
                         long now = world.timeline().now();

@@ -234,8 +234,14 @@ public final class ControlLogWriter {
             state.apply(unsent.getFirst());
         }
         List<LateCopy> leftOut = restates ? state.repeats().beyondRestatement() : List.of();
-        ControlRecord.Batch batch =
-                new ControlRecord.Batch(generation, nextNumber++, unsent, appender.address(), alone, unreached);
+        ControlRecord.Batch batch = new ControlRecord.Batch(
+                generation,
+                nextNumber++,
+                unsent,
+                appender.address(),
+                alone,
+                unreached,
+                Optional.of(ports.network().address()).filter(_ -> restates));
         eventsInFlight = !unsent.isEmpty();
         afterInFlight = afterUnsent;
         unsent = new ArrayList<>();

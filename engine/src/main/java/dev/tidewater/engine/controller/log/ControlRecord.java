@@ -8,6 +8,7 @@ import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** One record of the control log. */
 public sealed interface ControlRecord {
@@ -22,6 +23,7 @@ public sealed interface ControlRecord {
      *
      * @param alone whether the leader hears no worker
      * @param unreached a few partitions that failovers wait for, and that the leader does not get through to
+     * @param leader with a restatement, since the claim is then trimmed away
      */
     @Case(2)
     record Batch(
@@ -30,10 +32,11 @@ public sealed interface ControlRecord {
             @Field(3) List<ControlEvent> events,
             @Field(value = 33, optional = true) long address,
             @Field(value = 72, optional = true) boolean alone,
-            @Field(90) List<Partition> unreached)
+            @Field(90) List<Partition> unreached,
+            @Field(350) Optional<Address> leader)
             implements ControlRecord, Addressed {
         public Batch(long generation, long number, List<ControlEvent> events) {
-            this(generation, number, events, 0, false, List.of());
+            this(generation, number, events, 0, false, List.of(), Optional.empty());
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller.log;
 
 import dev.tidewater.engine.journal.LogScan;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * <p>The probes say nothing of a leader that is still serving a pause, or waiting for a slow answer, after the log has become
  * quick again. So the standby's patience also grows with the {@link LeaderPace}.
  *
+ * <p>It does without that patience if nobody is at the leader's address any more.
+ *
  * <p>It also claims a log that is not quiet, for the sake of {@link UnansweredWorkers} or {@link UnreachedPartitions}.
  */
 public final class Standby implements LogScan.Visitor<ControlRecord> {
@@ -38,6 +41,9 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
         /** Outlasts a standby for the same reason. */
         UnreachedPartitions unreached();
+
+        /** Outlasts a standby, to be of use to the leader that it becomes. */
+        StandbyRoster roster();
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -63,9 +69,15 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
     private long generation = NONE;
     private long nextNumber;
+    private Optional<Address> leader = Optional.empty();
+
+    /** Unlike the next, trouble with the log does not reset it. */
+    private long leaderHeardNanos;
+
     private long quietSinceNanos;
     private int probesSinceQuiet;
     private long lastProbeOffset = NONE;
+    private boolean leaderIsGone;
     private boolean probing;
     private boolean claiming;
     private long claimOffset = NONE;
@@ -89,6 +101,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         this.obstacle = obstacle;
         this.heir = heir;
         heir.unanswered().follow(state);
+        heir.roster().follow(state);
         long timeoutNanos = settings.failureTimeout().toNanos();
         this.patienceNanos = 3 * timeoutNanos / 2 + ports.random().nextLong(timeoutNanos);
         this.quietSinceNanos = ports.loop().nanos();
@@ -142,11 +155,13 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     @Override
     public boolean onRecord(long offset, ControlRecord record) {
         switch (record) {
-            case ControlRecord.Claim _ -> {
+            case ControlRecord.Claim(Address claimant) -> {
                 if (trimmed && generation == NONE) {
                     return refuse(HEADLESS);
                 }
                 generation = offset;
+                leader = Optional.of(claimant);
+                leaderHeardNanos = ports.loop().nanos();
                 nextNumber = 1;
                 heir.unanswered().waitAfresh();
                 heir.unreached().note(List.of());
@@ -182,7 +197,11 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         }
         long quietNanos = ports.loop().nanos() - quietSinceNanos;
         boolean probed = probesSinceQuiet >= PROBES_BEFORE_A_CLAIM;
-        boolean overdue = quietNanos > Math.max(patienceNanos, pace.allowedSilenceNanos());
+        long unheardNanos = ports.loop().nanos() - leaderHeardNanos;
+        lookForLeader();
+        boolean overdue = leaderIsGone
+                ? unheardNanos > pace.allowedSilenceNanos()
+                : quietNanos > Math.max(patienceNanos, pace.allowedSilenceNanos());
         if (endOffset == 0 || (probed && nextOffset > lastProbeOffset && overdue)) {
             claim();
         } else if (heir.unanswered().outnumberTheRest()
@@ -197,7 +216,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                     "A failover waits for a partition that the leader cannot reach and this controller can, so it takes over");
             heir.unreached().onClaim();
             claim();
-        } else if (!probed && !probing && quietNanos > patienceNanos / 2) {
+        } else if (!probed && !probing && (leaderIsGone || quietNanos > patienceNanos / 2)) {
             probe();
         }
         return true;
@@ -208,6 +227,11 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     public void onTrouble(String detail) {
         waitAfresh();
         obstacle.note("cannot read the control log " + log.topic() + ": " + detail);
+        lookForLeader();
+        if (leaderIsGone && !probing && !claiming && unfitness.isEmpty()) {
+            // The first read that gets through would otherwise wait for a record that nobody writes.
+            probe();
+        }
     }
 
     /** What it has read is of a log that is gone. */
@@ -239,6 +263,8 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         }
         if (batch.generation() == generation && batch.number() == nextNumber) {
             nextNumber++;
+            leader = batch.leader().or(() -> leader);
+            leaderHeardNanos = ports.loop().nanos();
             obstacle.clear();
             pace.onRecord(ports.loop().nanos() - quietSinceNanos);
             if (ports.loop().nanos() - quietSinceNanos
@@ -251,6 +277,11 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
             batch.events().forEach(state::apply);
         }
         return true;
+    }
+
+    private void lookForLeader() {
+        leaderIsGone = leader.filter(address -> heir.roster().isLeaderGone(address, leaderHeardNanos))
+                .isPresent();
     }
 
     private void waitAfresh() {
@@ -267,9 +298,11 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                 probesSinceQuiet++;
                 lastProbeOffset = offset;
             }
-            ports.loop().schedule(settings.heartbeatInterval(), () -> {
+            ports.loop().schedule(leaderIsGone ? settings.tickInterval() : settings.heartbeatInterval(), () -> {
                 probing = false;
-                if (sinceNanos == quietSinceNanos && probesSinceQuiet < PROBES_BEFORE_A_CLAIM && !claiming) {
+                // One more ends the read that waits, if the last was read before it was acknowledged.
+                int wanted = PROBES_BEFORE_A_CLAIM + (leaderIsGone ? 1 : 0);
+                if (sinceNanos == quietSinceNanos && probesSinceQuiet < wanted && !claiming) {
                     probe();
                 }
             });

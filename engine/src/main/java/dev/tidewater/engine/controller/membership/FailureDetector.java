@@ -31,8 +31,7 @@ public final class FailureDetector {
     private final HeartbeatTracker roster;
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
-    private final MassSilence massSilence;
-    private final TakeoverGrace grace;
+    private final SilenceRule silence;
     private final SickWorkers sickWorkers;
     private final SlowWorkers slowWorkers;
 
@@ -48,15 +47,16 @@ public final class FailureDetector {
             HeartbeatTracker roster,
             Admissions admissions,
             BooleanSupplier storeLacksRuns,
+            BooleanSupplier storeAnswers,
             BiConsumer<Member, String> fence) {
         this.context = context;
         this.roster = roster;
         this.admissions = admissions;
         this.fence = fence;
-        this.massSilence = new MassSilence(context.failureTimeoutNanos());
-        this.grace = new TakeoverGrace(context, roster);
+        this.silence = new SilenceRule(context, roster, storeAnswers);
         this.sickWorkers = new SickWorkers(context, roster, storeLacksRuns, fence);
-        this.slowWorkers = new SlowWorkers(context, roster, storeLacksRuns, fence);
+        this.slowWorkers = new SlowWorkers(
+                context, roster, () -> storeAnswers.getAsBoolean() && !storeLacksRuns.getAsBoolean(), fence);
         this.lastTickNanos = context.nanos();
         this.nextStallFenceNanos = context.nanos();
     }
@@ -92,10 +92,11 @@ public final class FailureDetector {
         long pausedNanos =
                 Math.max(0, elapsedNanos - 2 * context.settings().tickInterval().toNanos());
         lastTickNanos = now;
-        grace.tick(now);
+
         List<Member> alive = context.state().members().stream()
                 .filter(member -> roster.isAlive(member.term()))
                 .toList();
+        silence.tick(alive, now);
         answered = 0;
         unanswered = 0;
         for (Member member : alive) {
@@ -150,8 +151,7 @@ public final class FailureDetector {
 
     private void check(Member member, HeartbeatTracker.Presence presence, long now) {
         long patienceNanos = 2 * context.failureTimeoutNanos();
-        long extraNanos = massSilence.extraNanos(context.state().members().size(), now);
-        boolean maySuspect = !grace.isUnderWay(now);
+
         if (!member.resumptions().isEmpty()) {
             fence.accept(member, "an operator has resumed its output");
         } else if (context.state().layout().outdates(member.term())) {
@@ -160,13 +160,16 @@ public final class FailureDetector {
             fence.accept(member, "it has left");
         } else if (now >= presence.deadlineNanos && presence.disconnects > 0) {
             fence.accept(member, "its connection closed");
-        } else if (maySuspect && now >= presence.deadlineNanos + extraNanos) {
-            massSilence.noteFence(now);
+        } else if (silence.isGone(member, now) && !context.state().isDismissed(member)) {
+            silence.noteFence(now);
+            fence.accept(member, "it has gone silent, and nobody is at its address");
+        } else if (silence.hasBeenSilentTooLong(member, now)) {
+            silence.noteFence(now);
             fence.accept(member, "it has gone silent");
-        } else if (maySuspect
-                && presence.behindSinceNanos < now - 4 * presence.timeoutNanos - extraNanos
+        } else if (presence.behindSinceNanos < now
+                && silence.hasWaitedOut(member, presence.behindSinceNanos + 4 * presence.timeoutNanos, now)
                 && isWorthFencingAsDeaf(presence, now)) {
-            massSilence.noteFence(now);
+            silence.noteFence(now);
             fence.accept(member, "it does not hear the controller");
         } else if (presence.report().filter(this::isStuck).isEmpty()) {
             presence.wellSinceNanos = Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.membership;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.StandbyRoster;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Reachability;
@@ -23,6 +24,7 @@ public final class HeartbeatTracker {
     /** One term. */
     static final class Presence {
         long deadlineNanos;
+        long heardNanos;
         int disconnects;
         boolean failed;
 
@@ -81,10 +83,12 @@ public final class HeartbeatTracker {
     }
 
     private final LeaderContext context;
+    private final StandbyRoster overheard;
     private final Reachability inputs;
     private final Map<Term, Presence> presences = new HashMap<>();
 
-    public HeartbeatTracker(LeaderContext context) {
+    public HeartbeatTracker(LeaderContext context, StandbyRoster overheard) {
+        this.overheard = overheard;
         this.context = context;
         this.inputs = new Reachability(
                 context.ports().loop(),
@@ -98,6 +102,8 @@ public final class HeartbeatTracker {
             presence.timeoutNanos = timeoutNanosFor(
                     context.state().findMember(term).map(Member::timeoutMillis).orElse(0L));
             presence.faultChangedNanos = context.nanos();
+            presence.heardNanos =
+                    overheard.lastHeard(term).map(StandbyRoster.Heard::nanos).orElse(presence.faultChangedNanos);
             // It needs time to find this leader, or to start its term.
             presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
             presence.neededVersion = context.state().version();
@@ -141,6 +147,7 @@ public final class HeartbeatTracker {
                 heartbeat.unanswered() && context.nanos() - presence.firstHeardNanos > presence.timeoutNanos;
         presence.deadlineNanos = context.nanos() + presence.timeoutNanos;
         presence.reportDeadlineNanos = Long.MAX_VALUE;
+        presence.heardNanos = context.nanos();
         presence.disconnects = 0;
         return true;
     }
@@ -162,6 +169,7 @@ public final class HeartbeatTracker {
         Presence presence = of(member.term());
         presence.reportDeadlineNanos = Math.min(presence.reportDeadlineNanos, presence.deadlineNanos);
         presence.deadlineNanos = Math.max(presence.deadlineNanos, context.nanos() + presence.timeoutNanos);
+        presence.heardNanos = context.nanos();
         presence.disconnects = 0;
         presence.behindSinceNanos = Long.MAX_VALUE;
         presence.wellSinceNanos = Long.MAX_VALUE;
@@ -177,6 +185,12 @@ public final class HeartbeatTracker {
     /** Whether its address has refused a connection since it was last heard. Each lane may also have been closed once by chance. */
     public boolean isSeenGone(Term term) {
         return of(term).disconnects > Network.Lane.values().length;
+    }
+
+    /** What is at the address of a worker that has fallen quiet. */
+    Network.Knock knockAt(Member member) {
+        Presence presence = of(member.term());
+        return overheard.knocks().at(member.address(), presence.heardNanos, presence.timeoutNanos);
     }
 
     public void forget(Term term) {
@@ -264,6 +278,16 @@ public final class HeartbeatTracker {
             }
         }
         return Optional.empty();
+    }
+
+    /** For estimates of load and size, which may also go by what this leader heard as a standby. */
+    public Optional<RangeStatus> lastKnownStatusOf(EpochState tenure) {
+        return reportOf(tenure.owner()).isPresent()
+                ? statusOf(tenure)
+                : overheard.lastHeard(tenure.owner()).stream()
+                        .flatMap(heard -> heard.ranges().stream())
+                        .filter(status -> status.epoch().equals(tenure.epoch()))
+                        .findFirst();
     }
 
     public boolean hasLanded(EpochState tenure) {

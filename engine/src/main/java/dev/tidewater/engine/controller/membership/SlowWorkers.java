@@ -44,23 +44,23 @@ final class SlowWorkers {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker roster;
-    private final BooleanSupplier needsEveryDisk;
+    private final BooleanSupplier storeIsSound;
     private final BiConsumer<Member, String> fence;
     private final SlowBrokers brokers;
     private final PeerComparison comparison;
     private final Probation probation;
     private final List<Taken> taken = new ArrayList<>();
 
-    /** @param needsEveryDisk whether the store could not give a new owner all its state */
+    /** @param storeIsSound whether the store could give a new owner all its state */
     SlowWorkers(
             LeaderContext context,
             HeartbeatTracker roster,
-            BooleanSupplier needsEveryDisk,
+            BooleanSupplier storeIsSound,
             BiConsumer<Member, String> fence) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
-        this.needsEveryDisk = needsEveryDisk;
+        this.storeIsSound = storeIsSound;
         this.fence = fence;
         this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true));
         this.comparison = new PeerComparison(brokers);
@@ -103,6 +103,8 @@ final class SlowWorkers {
                 checkup.findsAnythingSlow() && !report.throttled() && PeerComparison.fails(checkup, isMoving(member));
         presence.checkup = Optional.of(checkup).filter(_ -> !report.throttled());
         presence.strikes = Math.clamp(presence.strikes + (fails ? 1L : -1L), 0, STRIKES_THAT_LAST);
+        // Asked from the first strike on, since the answer takes a request to the store.
+        boolean canFailOver = fails && storeIsSound.getAsBoolean() && !report.outputRefused();
         Optional<Ailment> ailment = fails && presence.strikes >= STRIKES_TO_ACT && (presence.onProbation || hasRoom())
                 ? comparison.ailmentOf(checkup, isMoving(member), peersOf(member))
                 : Optional.empty();
@@ -117,9 +119,7 @@ final class SlowWorkers {
                     ailment.get().words(),
                     checkup);
             probation.begin(member.id(), ailment.get(), context.nanos());
-        } else if (member.role() == Role.ACTIVE
-                && !report.outputRefused()
-                && wouldGain(member, checkup, ailment.get())) {
+        } else if (member.role() == Role.ACTIVE && canFailOver && wouldGain(member, checkup, ailment.get())) {
             leave(member, checkup, ailment.get());
         }
     }
@@ -137,8 +137,7 @@ final class SlowWorkers {
         return checkup.waitMillis() >= lateMillis
                 && PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis
                 && hasRelief(member, checkup)
-                && !cameWithItsRanges(member, ailment)
-                && !needsEveryDisk.getAsBoolean();
+                && !cameWithItsRanges(member, ailment);
     }
 
     /** Workers that have their own load take on more only once the objective is missed. */

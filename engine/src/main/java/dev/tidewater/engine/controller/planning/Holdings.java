@@ -99,7 +99,7 @@ final class Holdings {
     private Holding holdingOf(EpochState tenure) {
         Optional<Term> owner = Optional.of(tenure.owner()).filter(roster::isAlive);
         Optional<RangeStatus> reported =
-                roster.statusOf(tenure).filter(status -> status.load().size() == LoadBuckets.COUNT);
+                roster.lastKnownStatusOf(tenure).filter(status -> status.load().size() == LoadBuckets.COUNT);
         if (reported.isPresent()) {
             known.put(
                     tenure.epoch(),

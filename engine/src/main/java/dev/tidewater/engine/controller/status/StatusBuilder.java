@@ -122,7 +122,7 @@ public final class StatusBuilder {
         return trends.observe(status(), progress.moves(), lastMillis);
     }
 
-    public Response locate(String stageName, byte[] key) {
+    public Response locate(String stageName, byte[] key, Optional<Long> knownPlan) {
         int stage = JobTopology.stageNamed(context.job(), stageName).orElse(-1);
         if (stage < 0) {
             return new Response.Declined("the job has no stage called " + stageName);
@@ -133,14 +133,26 @@ public final class StatusBuilder {
             return new Response.Declined("the stage is not keyed, so it answers no reads");
         }
         int partition = state.layout().partitionOf(stage, Keys.partition(partitioner, key, 0, key.length, partitions));
-        List<Grant.Source> owners = state.overlapping(Range.whole(partition))
+        Optional<Response.AllOwners> all = knownPlan
+                .filter(known -> known != state.plan().number())
+                .map(_ -> new Response.AllOwners(
+                        state.plan().number(),
+                        state.layout().ids().ofStage(stage),
+                        IntStream.range(0, partitions)
+                                .mapToObj(index -> ownersOf(state.layout().partitionOf(stage, index)))
+                                .flatMap(List::stream)
+                                .toList()));
+        return new Response.Owners(state.layout().instance(), partitioner.name(), partitions, ownersOf(partition), all);
+    }
+
+    private List<Grant.Source> ownersOf(int partition) {
+        return state.overlapping(Range.whole(partition))
                 .filter(tenure -> tenure.isCurrent() && roster.isAlive(tenure.owner()))
                 .map(tenure -> new Grant.Source(
                         tenure.epoch(),
                         tenure.range(),
                         state.member(tenure.owner()).address()))
                 .toList();
-        return new Response.Owners(state.layout().instance(), partitioner.name(), partitions, owners);
     }
 
     public JobStatus status() {

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the leading controller or a key's owner, and tries again while either is changing. Used on the loop. */
@@ -46,17 +48,27 @@ public final class Client {
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(20);
 
+    /** Every node asks, and after a plan each answer lists every range. */
+    private static final Duration ROUTES_INTERVAL = Duration.ofSeconds(10);
+
     private final Loop loop;
     private final RpcEndpoint exchange;
     private final RandomGenerator random;
     private final Duration callTimeout;
     private final List<Address> controllers;
     private int likelyLeader;
+    private boolean isSeekingLeader;
 
     /** By stage. Old routes are kept until replaced, so that reads go on while there is no controller. */
     private final Map<String, Routes> routes = new HashMap<>();
 
+    /** By stage, the last plan for which it was given all routes. */
+    private final Map<String, Long> routedPlans = new HashMap<>();
+
     private String instance = "";
+
+    /** The stage that a read means if it names none, once this client knows the job. */
+    private String defaultStage = "";
 
     private final List<Partitioner> partitioners = new ArrayList<>(Partitioner.known());
 
@@ -154,7 +166,26 @@ public final class Client {
     /** Lets it read the keys of stages that have partitioners of their own. */
     public Client knowing(Job job) {
         job.stages().forEach(stage -> partitioners.add(stage.partitioner()));
+        JobTopology.stageNamed(job, "")
+                .ifPresent(stage -> defaultStage = job.stages().get(stage).name());
         return this;
+    }
+
+    /** Has it learn every route ahead of need, so that it can read any key while there is no controller. */
+    public void keepRoutesOf(Job job) {
+        job.stages().stream()
+                .filter(stage -> stage.partitioner() != Partitioner.NONE)
+                .forEach(stage -> refreshRoutes(stage.name(), callTimeout));
+    }
+
+    private void refreshRoutes(String stage, Duration delay) {
+        loop.schedule(
+                delay,
+                () -> locate(
+                        new Request.Locate(stage, new byte[0], Optional.of(routedPlans.getOrDefault(stage, 0L))),
+                        _ -> refreshRoutes(
+                                stage,
+                                routedPlans.containsKey(stage) && !isSeekingLeader ? ROUTES_INTERVAL : callTimeout)));
     }
 
     /** Begins a savepoint. If this fails, it may or may not have been begun. */
@@ -178,7 +209,7 @@ public final class Client {
         Optional<Address> known = ownerOf(request);
         if (known.isEmpty()) {
             locate(
-                    request,
+                    new Request.Locate(stageOf(request), request.key()),
                     why -> ownerOf(request)
                             .ifPresentOrElse(
                                     owner -> exchange.call(
@@ -190,19 +221,20 @@ public final class Client {
             if (isFinal(result)) {
                 then.accept(result);
             } else {
-                locate(request, why -> then.accept(result));
+                locate(new Request.Locate(stageOf(request), request.key()), why -> then.accept(result));
             }
         });
     }
 
     /** Refreshes a key's route, and passes on what to say if there still is none. */
-    private void locate(Request.Read read, Consumer<String> then) {
+    private void locate(Request.Locate read, Consumer<String> then) {
         Optional<JobId> asking = exchange.job();
-        tryController(new Request.Locate(read.stage(), read.key()), Response.Owners.class, result -> {
+        tryController(read, Response.Owners.class, result -> {
             switch (result) {
                 case Result.Ok<Response.Owners>(Response.Owners owners) -> {
                     if (!instance.equals(owners.instance())) {
                         routes.clear();
+                        routedPlans.clear();
                         instance = owners.instance();
                     }
                     routedJob = asking;
@@ -217,6 +249,13 @@ public final class Client {
                     Routes known = routes.computeIfAbsent(
                             read.stage(), _ -> new Routes(partitioner.get(), owners.partitions(), new HashMap<>()));
                     known.owners().put(known.partitionOf(read.key()), owners.owners());
+                    owners.all().ifPresent(all -> {
+                        routedPlans.put(read.stage(), all.plan());
+                        known.owners()
+                                .putAll(all.owners().stream()
+                                        .collect(Collectors.groupingBy(owner ->
+                                                all.ids().indexOf(owner.range().partition()))));
+                    });
                     then.accept("the key's range has no owner now");
                 }
                 case Result.Failed<Response.Owners> failed -> then.accept(failed.detail());
@@ -224,9 +263,13 @@ public final class Client {
         });
     }
 
+    private String stageOf(Request.Read read) {
+        return read.stage().isEmpty() ? defaultStage : read.stage();
+    }
+
     private Optional<Address> ownerOf(Request.Read read) {
         int hash = Keys.hash(read.key());
-        return Stream.ofNullable(routes.get(read.stage()))
+        return Stream.ofNullable(routes.get(stageOf(read)))
                 .filter(_ -> routedJob.equals(exchange.job()))
                 .flatMap(known -> known.owners().getOrDefault(known.partitionOf(read.key()), List.of()).stream())
                 .filter(owner -> owner.range().slice().contains(hash))
@@ -237,7 +280,8 @@ public final class Client {
     private <T extends Response> void tryController(Request request, Class<T> answer, Consumer<Result<T>> then) {
         int asked = likelyLeader;
         exchange.call(controllers.get(asked), "", request, answer, callTimeout, result -> {
-            if (result instanceof Result.Failed && likelyLeader == asked) {
+            isSeekingLeader = result instanceof Result.Failed;
+            if (isSeekingLeader && likelyLeader == asked) {
                 likelyLeader = (asked + 1) % controllers.size();
             }
             then.accept(result);

@@ -36,6 +36,7 @@ public final class StoreGuard {
     private boolean probing;
     private long probedNanos;
     private long tickedNanos;
+    private long answeredNanos = Long.MIN_VALUE;
 
     private StoreGuard(Ports outer, Settings settings, Runnable onProbed) {
         this.store = new GuardedStore(outer.store());
@@ -116,6 +117,17 @@ public final class StoreGuard {
                         || (delay.isPresent() && isProbeOverdue(ports.loop().nanos())));
     }
 
+    /** Whether the store has answered within the last failure timeout. It is probed more often for as long as this is asked. */
+    public boolean answersNow() {
+        long now = ports.loop().nanos();
+        if (now - probedNanos >= settings.heartbeatInterval().toNanos()) {
+            probe();
+        }
+        return store.expected().isEmpty()
+                || store.mismatch().isPresent()
+                || answeredNanos > now - settings.failureTimeout().toNanos();
+    }
+
     private boolean isProbeOverdue(long now) {
         return probing
                 && now - probedNanos
@@ -175,6 +187,7 @@ public final class StoreGuard {
                 case Result.Ok<StoreMarker>(StoreMarker marker) -> {
                     boolean isNews = !found.equals(Optional.of(marker)) || !met.equals(store.met());
                     found = Optional.of(marker);
+                    answeredNanos = ports.loop().nanos();
                     failure = Optional.empty();
                     if (isNews) {
                         onProbed.run();

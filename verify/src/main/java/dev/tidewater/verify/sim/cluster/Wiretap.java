@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim.cluster;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.protocol.Message;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** A process's network, which shows an observer all that it sends and hears. Some moments are in no log. */
@@ -32,6 +33,11 @@ public record Wiretap(Network network, Consumer<Message> observer) implements Ne
     @Override
     public Address address() {
         return network.address();
+    }
+
+    @Override
+    public void knock(Address peer, Duration timeout, Consumer<Knock> then) {
+        network.knock(peer, timeout, then);
     }
 
     @Override

@@ -245,6 +245,11 @@ public final class SimLoop implements Loop {
         wallSkewMillis = skew;
     }
 
+    /** Whether its operating system runs, as it does while only the process is paused. */
+    boolean hasKernel() {
+        return alive && suspensions == 0;
+    }
+
     public boolean alive() {
         return alive;
     }

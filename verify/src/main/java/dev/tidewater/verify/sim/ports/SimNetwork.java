@@ -2,13 +2,16 @@ package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The network between nodes. A late message reaches whichever process listens at its address by then. */
@@ -49,6 +52,20 @@ public final class SimNetwork {
         @Override
         public void listen(Listener listener) {
             this.listener = listener;
+        }
+
+        @Override
+        public void knock(Address peer, Duration timeout, Consumer<Knock> then) {
+            Endpoint target = endpoints.get(peer);
+            if (target != null
+                    && (target.refusing || target.loop.hasKernel())
+                    && world.weather().connects(loop.host(), target.loop.host())
+                    && world.weather().connects(target.loop.host(), loop.host())) {
+                Knock answer = target.refusing ? Knock.REFUSED : Knock.ACCEPTED;
+                loop.runAfter(Timeline.MILLIS, () -> then.accept(answer));
+            } else {
+                loop.runAfter(timeout.toNanos(), () -> then.accept(Knock.UNANSWERED));
+            }
         }
 
         @Override

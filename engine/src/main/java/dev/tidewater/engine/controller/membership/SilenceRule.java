@@ -1,0 +1,81 @@
+package dev.tidewater.engine.controller.membership;
+
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.port.Network.Knock;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * How long a worker that says nothing is waited for.
+ *
+ * <pre>
+ * nobody is at its address, and half the workers are heard   not at all; after a mass silence, for the failure timeout
+ * its process exists, and the store does not answer           for long, since a new owner could not load its state
+ * otherwise                                                   for the failure timeout, and longer after a takeover or a mass silence
+ * </pre>
+ */
+final class SilenceRule {
+    /** By then workers have noticed if the store fails for them too, and not only for this leader. */
+    private static final int TIMEOUTS_TO_CONFIRM_AN_OUTAGE = 6;
+
+    private static final int TIMEOUTS_IN_AN_OUTAGE = 40;
+
+    private final LeaderContext context;
+    private final HeartbeatTracker roster;
+    private final BooleanSupplier storeAnswers;
+    private final MassSilence massSilence;
+    private final TakeoverGrace grace;
+
+    /** When this leader last heard fewer than half the workers. */
+    private long deafNanos = Long.MIN_VALUE;
+
+    SilenceRule(LeaderContext context, HeartbeatTracker roster, BooleanSupplier storeAnswers) {
+        this.context = context;
+        this.roster = roster;
+        this.storeAnswers = storeAnswers;
+        this.massSilence = new MassSilence(context.failureTimeoutNanos());
+        this.grace = new TakeoverGrace(context, roster);
+    }
+
+    void tick(List<Member> alive, long now) {
+        grace.tick(now);
+        long lively = alive.stream()
+                .map(member -> roster.of(member.term()))
+                .filter(presence -> now - presence.heardNanos < presence.timeoutNanos / 3)
+                .count();
+        if (2 * lively < alive.size()) {
+            deafNanos = now;
+        }
+    }
+
+    boolean isGone(Member member, long now) {
+        HeartbeatTracker.Presence presence = roster.of(member.term());
+        // When a cut of the leader's own ends, workers are heard again one after another.
+        return roster.knockAt(member).findsNobody()
+                && deafNanos < now - presence.timeoutNanos
+                && (extraNanos(now) == 0 || now - presence.heardNanos >= presence.timeoutNanos);
+    }
+
+    boolean hasBeenSilentTooLong(Member member, long now) {
+        return hasWaitedOut(member, roster.of(member.term()).deadlineNanos, now);
+    }
+
+    /** Whether a deadline has passed, and all that is added to it. */
+    boolean hasWaitedOut(Member member, long deadlineNanos, long now) {
+        long timeouts = 0;
+        if (roster.knockAt(member) == Knock.ACCEPTED && !storeAnswers.getAsBoolean()) {
+            timeouts = roster.isAnyFit() ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE;
+        }
+        return !grace.isUnderWay(now)
+                && now - extraNanos(now) - timeouts * context.failureTimeoutNanos() >= deadlineNanos;
+    }
+
+    void noteFence(long now) {
+        massSilence.noteFence(now);
+    }
+
+    private long extraNanos(long now) {
+        return massSilence.extraNanos(context.state().members().size(), now);
+    }
+}
