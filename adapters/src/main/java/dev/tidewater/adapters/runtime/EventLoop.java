@@ -3,6 +3,7 @@ package dev.tidewater.adapters.runtime;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.ProcessorTime;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -68,6 +69,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public ProcessorTime processorTime() {
         return processor.read();
+    }
+
+    @Override
+    public long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override
