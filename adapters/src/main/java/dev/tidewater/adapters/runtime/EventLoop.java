@@ -67,13 +67,13 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     }
 
     @Override
-    public ProcessorTime processorTime() {
-        return processor.read();
+    public long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override
-    public long cpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    public ProcessorTime processorTime() {
+        return processor.read();
     }
 
     @Override

@@ -63,13 +63,13 @@ public final class Lifetime {
         }
 
         @Override
-        public ProcessorTime processorTime() {
-            return outer.loop().processorTime();
+        public long cpuNanos() {
+            return outer.loop().cpuNanos();
         }
 
         @Override
-        public long cpuNanos() {
-            return outer.loop().cpuNanos();
+        public ProcessorTime processorTime() {
+            return outer.loop().processorTime();
         }
 
         @Override

@@ -20,14 +20,14 @@ public interface Loop {
         return nanos();
     }
 
-    /** Must be called on the engine's thread. */
-    default ProcessorTime processorTime() {
-        return ProcessorTime.UNKNOWN;
-    }
-
     /** How much of {@link #nanos} it has run on a core. Only the loop's own thread may ask. */
     default long cpuNanos() {
         return nanos() - idleNanos();
+    }
+
+    /** Must be called on the engine's thread. */
+    default ProcessorTime processorTime() {
+        return ProcessorTime.UNKNOWN;
     }
 
     /** Time of day. It may jump. */

@@ -144,7 +144,7 @@ final class HeartbeatBuilder {
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending,
-                outputs.topicsOutOfScope(),
+                outputs.scatteredTopics(),
                 checkup);
     }
 

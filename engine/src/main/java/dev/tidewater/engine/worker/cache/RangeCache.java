@@ -57,6 +57,11 @@ public final class RangeCache {
     private boolean isHandKeyUnflushed;
     private boolean closed;
 
+    private boolean sparesWrites;
+
+    /** In this round of the hand. */
+    private long sparedBytes;
+
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
         this.source = source;
@@ -159,6 +164,14 @@ public final class RangeCache {
         return evictedWrites.get(hash % EVICTED_WRITE_BITS);
     }
 
+    /**
+     * While this is set, written pages that are not in use may take a quarter of the cache. To evict one would send all later misses of its key to the store,
+     * since the previous owner would then be out of date.
+     */
+    public void spareWrites(boolean spare) {
+        sparesWrites = spare;
+    }
+
     /** Takes pages that the previous owner had in memory. */
     public void inherit(PackedKey inherited) {
         int hash = Keys.hash(inherited.key());
@@ -196,6 +209,20 @@ public final class RangeCache {
         return frozenCaches.drain(slots, this);
     }
 
+    /** Takes more of the pages that the previous owner had in memory, of a key whose brief has come. */
+    public void inheritRest(PackedKey inherited) {
+        CachedKey key = table.find(Keys.hash(inherited.key()), inherited.key(), 0, inherited.key().length);
+        if (key == null || closed || hasEvictedWrites(key.hash)) {
+            return;
+        }
+        if (key.packed != null) {
+            account(inherited.pages().length - key.packed.length);
+            key.packed = inherited.pages();
+        } else {
+            inherit(key, inherited.unpack());
+        }
+    }
+
     /** Says that loads will find the writes of all commits up to this one. */
     public void snapshotHolds(long commit) {
         snapshotThrough = Math.max(snapshotThrough, commit);
@@ -228,13 +255,13 @@ public final class RangeCache {
     /**
      * The pages that answer a query, which must be {@linkplain #knows known}.
      *
-     * @param extraBytes room for the key's working set, which follows them
+     * @param extraBytes room for the brief of the key's working set, which follows them
      */
     public List<Page> answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
         List<Page> pages = new ArrayList<>();
         memory.export.addAnswer(key, loaded, query, pages);
         if (extraBytes > 0) {
-            memory.export.addWorkingSet(key, extraBytes, true, pages);
+            memory.export.addWorkingSet(key, extraBytes, WorkingSetPart.BRIEF, pages);
         }
         return pages;
     }
@@ -256,7 +283,7 @@ public final class RangeCache {
             int position,
             int maxBytes,
             IntUnaryOperator bytesByHash,
-            boolean withValues,
+            WorkingSetPart part,
             List<PackedKey> out) {
         int slot = position;
         List<Page> pages = new ArrayList<>();
@@ -265,7 +292,7 @@ public final class RangeCache {
             bytes += VISIT_BYTES;
             if (key != null && slice.contains(key.hash)) {
                 pages.clear();
-                memory.export.addWorkingSet(key, bytesByHash.applyAsInt(key.hash), withValues, pages);
+                memory.export.addWorkingSet(key, bytesByHash.applyAsInt(key.hash), part, pages);
                 if (key.packed != null || !pages.isEmpty()) {
                     out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));
                     bytes += key.key.length + out.getLast().pages().length;
@@ -342,6 +369,7 @@ public final class RangeCache {
             isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
+                sparedBytes = 0;
                 unflushedBytes = unflushedBytesPassed;
                 unflushedBytesPassed = 0;
                 return true;
@@ -412,7 +440,7 @@ public final class RangeCache {
             boolean goesOn = before != null
                     && Arrays.equals(before.until(), page.from())
                     && CellNames.areEntries(before.from(), page.until());
-            if (!pieces.isEmpty() && !goesOn) {
+            if (!pieces.isEmpty() && !goesOn && Arrays.equals(pieces.getFirst().from, page.from())) {
                 pieces.getFirst().lastCall = 1;
             }
             before = page;
@@ -431,6 +459,10 @@ public final class RangeCache {
         }
         if (page.writtenIn == 0) {
             return true;
+        }
+        if (sparesWrites && sparedBytes + page.footprint() < usedBytes / 4 && !hasEvictedWrites(key.hash)) {
+            sparedBytes += page.footprint();
+            return false;
         }
         key.dropBulk();
         // Set even if the page must stay for now. Later loads then go to our own runs, and do not hold it back in turn.
