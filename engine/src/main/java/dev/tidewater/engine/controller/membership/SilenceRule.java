@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * How long a worker that says nothing is waited for.
  *
  * <pre>
- * nobody is at its address, and half the workers are heard   not at all; after a mass silence, for the failure timeout
+ * nobody is at its address, and half the others stay heard   not at all; after a mass silence, for the failure timeout
  * its process exists, and the store does not answer           for long, since a new owner could not load its state
  * otherwise                                                   for the failure timeout, and longer after a takeover or a mass silence
  * </pre>
@@ -53,7 +53,7 @@ final class SilenceRule {
         HeartbeatTracker.Presence presence = roster.of(member.term());
         // When a cut of the leader's own ends, workers are heard again one after another.
         return roster.knockAt(member).findsNobody()
-                && deafNanos < now - presence.timeoutNanos
+                && deafNanos < presence.heardNanos
                 && (extraNanos(now) == 0 || now - presence.heardNanos >= presence.timeoutNanos);
     }
 

@@ -67,6 +67,7 @@ public final class StatusBuilder {
     private final SettingsWatch topicSettings;
     private final OutputSizes outputSizes;
     private final Supplier<List<Problem>> causes;
+    private final RouteQuota routeQuota = new RouteQuota();
     private long plannedNanos;
 
     /** @param causes gives the problems that explain others, and so come first */
@@ -134,7 +135,7 @@ public final class StatusBuilder {
         }
         int partition = state.layout().partitionOf(stage, Keys.partition(partitioner, key, 0, key.length, partitions));
         Optional<Response.AllOwners> all = knownPlan
-                .filter(known -> known != state.plan().number())
+                .filter(known -> known != state.plan().number() && routeQuota.take(context.nanos()))
                 .map(_ -> new Response.AllOwners(
                         state.plan().number(),
                         state.layout().ids().ofStage(stage),
