@@ -38,6 +38,8 @@ class PausedRequestsTest extends StagedCounts {
     void start() {
         services.answerAfter(Duration.ofMillis(50));
         startOneWorker();
+        // No two of these requests are equal, so a call that was unwound would ask again.
+        cluster.workers().forEach(machine -> machine.loop().letEveryCallSuspend());
     }
 
     @Test

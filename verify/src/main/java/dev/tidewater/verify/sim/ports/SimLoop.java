@@ -45,7 +45,7 @@ public final class SimLoop implements Loop {
     private final Queue<Runnable> heldTimers = new ArrayDeque<>();
     private final Queue<Runnable> heldTraffic = new ArrayDeque<>();
     private final Queue<Runnable> heldBeside = new ArrayDeque<>();
-    private final double oddsOfPinning;
+    private double oddsOfPinning;
     private long clockNanos;
     private long spentUntilNanos = Long.MIN_VALUE;
     private long wallSkewMillis;
@@ -89,6 +89,10 @@ public final class SimLoop implements Loop {
             throw new IllegalStateException("the simulator needs the JVM options " + Continuations.JVM_OPTIONS);
         }
         return world.dice().chance(oddsOfPinning) ? Coroutine.plain(code) : Continuations.ofTrusted(code);
+    }
+
+    public void letEveryCallSuspend() {
+        oddsOfPinning = 0;
     }
 
     @Override
