@@ -173,6 +173,8 @@ abstract class StagedFleet {
         return Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                 .keeping(COUNT)
                 .writing(COUNTS)
+                .answering((_, state) ->
+                        Codecs.STRING.encode(state.state(COUNT).orElse(0L).toString()))
                 .process((key, _, context) -> {
                     long nanos = hotEventsPerRound > 0 && key.equals(HOT_KEY) ? MILLIS / 2 : eventNanos;
                     if (nanos > 0) {
