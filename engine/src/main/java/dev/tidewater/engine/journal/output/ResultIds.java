@@ -36,13 +36,13 @@ public final class ResultIds {
     }
 
     static boolean isOn(Entry record, long producerId, long sequence) {
-        if (record.headers().isEmpty()) {
-            return false;
-        }
-        Header last = record.headers().getLast();
-        return last.name().equals(Output.ID_HEADER)
-                && last.text().startsWith(producerId + ".")
-                && last.text().endsWith("-" + sequence);
+        return !record.headers().isEmpty() && isId(record.headers().getLast(), producerId, sequence);
+    }
+
+    private static boolean isId(Header header, long producerId, long sequence) {
+        return header.name().equals(Output.ID_HEADER)
+                && header.text().startsWith(producerId + ".")
+                && header.text().endsWith("-" + sequence);
     }
 
     private static Header of(String writer, long sequence) {
