@@ -260,10 +260,14 @@ public sealed interface Message {
             @Field(261) Optional<PartitionSet> outputScope)
             implements Notice {}
 
-    /** Controller to worker: its assignment is up to date. */
+    /**
+     * Controller to worker: its assignment is up to date.
+     *
+     * @param idleUntilWatermark the lowest {@link Report#idleUntilWatermark}, if every worker has one
+     */
     @Case(8)
     record Unchanged(
-            @Field(1) Address controller, @Field(115) List<HeldRecord> heldRecords) implements Notice {}
+            @Field(1) Address controller, @Field(115) List<HeldRecord> heldRecords, @Field(340) Optional<Long> idleUntilWatermark) implements Notice {}
 
     /** Controller to worker: its term is over. */
     @Case(9)

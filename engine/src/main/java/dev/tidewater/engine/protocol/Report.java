@@ -32,6 +32,7 @@ import java.util.Optional;
  * @param lateCopies all that it watches for, if it has a release or a fallback. The job can go on from those with no journal to find them in
  * @param pendingOutputs what it knows of them, and its assignment does not
  * @param scatteredOutputs the topics for which it has results outside its scope
+ * @param idleUntilWatermark if it has long had no event, the lowest watermark that a timer of its later stages waits for
  */
 public record Report(
         @Field(1) Readiness stance,
@@ -61,4 +62,5 @@ public record Report(
         @Field(150) List<UnreadTime> unreadTimes,
         @Field(250) List<VerdictReport> verdicts,
         @Field(260) List<PendingOutputs> pendingOutputs,
-        @Field(261) List<String> scatteredOutputs) {}
+        @Field(261) List<String> scatteredOutputs,
+ @Field(340) Optional<Long> idleUntilWatermark) {}

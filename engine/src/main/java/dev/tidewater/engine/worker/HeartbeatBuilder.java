@@ -29,6 +29,7 @@ final class HeartbeatBuilder {
     private final Collection<RangeTask> ranges;
     private final FlushScheduler snapshots;
     private final SavepointHandler cuts;
+    private final JobIdleness idleness;
     private final StoreGuard guard;
     private final Scrubber scrubber;
     private final Supplier<Readiness> stance;
@@ -43,6 +44,7 @@ final class HeartbeatBuilder {
             Collection<RangeTask> ranges,
             FlushScheduler snapshots,
             SavepointHandler cuts,
+            JobIdleness idleness,
             StoreGuard guard,
             Scrubber scrubber,
             WorkerContext worker,
@@ -52,6 +54,7 @@ final class HeartbeatBuilder {
         this.ranges = ranges;
         this.snapshots = snapshots;
         this.cuts = cuts;
+        this.idleness = idleness;
         this.guard = guard;
         this.scrubber = scrubber;
         this.stance = worker.readiness();
@@ -125,7 +128,7 @@ final class HeartbeatBuilder {
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending,
-                outputs.topicsOutOfScope());
+                outputs.topicsOutOfScope(), idleness.ofTerm());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

@@ -36,6 +36,7 @@ final class ProgressRounds {
     private final Loop loop;
     private final Collection<RangeTask> ranges;
     private final ControllerLink link;
+    private final JobIdleness idleness;
     private long wishNanos;
     private long announcedNanos;
     private long wantedUntilNanos;
@@ -44,7 +45,8 @@ final class ProgressRounds {
     private long lastWantedNanos;
     private long nextRoundNanos = Long.MAX_VALUE;
 
-    ProgressRounds(TaskContext context, Collection<RangeTask> ranges, ControllerLink link) {
+    ProgressRounds(TaskContext context, Collection<RangeTask> ranges, ControllerLink link, JobIdleness idleness) {
+        this.idleness = idleness;
         this.context = context;
         this.joins = context.stages().joins();
         this.loop = context.facilities().ports().loop();
@@ -119,7 +121,7 @@ final class ProgressRounds {
     private void makeRound() {
         nextRoundNanos = Long.MAX_VALUE;
         lastRoundNanos = loop.nanos();
-        long idleMarksNanos = TIMEOUTS_PER_IDLE_MARKS
+        long idleMarksNanos = idleness.ofJob().isPresent() ? JobIdleness.MARK_INTERVAL.toNanos() : TIMEOUTS_PER_IDLE_MARKS
                 * context.facilities().settings().failureTimeout().toNanos();
         boolean isWanted = !isIdle(lastRoundNanos) || lastRoundNanos - lastWantedNanos >= idleMarksNanos;
         if (isWanted) {

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
  * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
  *
  * <p>A round grows with the square of the partitions. One that is large goes to a few partitions at a time, at a bounded rate.
+ * While the {@linkplain JobIdleness job is idle}, rounds that no timer waits for are rare.
  */
 final class WatermarkEmitter {
     private static final int COMMITS_PER_ROUND = 4;
@@ -41,6 +42,7 @@ final class WatermarkEmitter {
     private final TaskContext workshop;
     private final Collection<RangeTask> ranges;
     private final SavepointHandler cuts;
+    private final JobIdleness idleness;
     private final List<Feed> feeds = new ArrayList<>();
     private final long repeatNanos;
 
@@ -92,7 +94,8 @@ final class WatermarkEmitter {
     }
 
     WatermarkEmitter(
-            TaskContext workshop, Job job, JobTopology layout, Collection<RangeTask> ranges, SavepointHandler cuts) {
+            TaskContext workshop, Job job, JobTopology layout, Collection<RangeTask> ranges, SavepointHandler cuts, JobIdleness idleness) {
+        this.idleness = idleness;
         this.cuts = cuts;
         this.workshop = workshop;
         this.ranges = ranges;
@@ -145,8 +148,25 @@ final class WatermarkEmitter {
 
     /** A reader that has just moved knows nothing, so even watermarks that have not changed are repeated. A join asks for what it lacks. */
     private boolean isNews(Feed feed, List<RangeWatermark> marks) {
+        if (feed.kind == Kind.WATERMARK && feed.nextPartition == 0 && canWait(feed, marks)) {
+            return false;
+        }
         boolean isRepeatDue = feed.kind == Kind.WATERMARK && nanos() - feed.sentNanos >= repeatNanos;
         return !marks.isEmpty() && (feed.nextPartition > 0 || isRepeatDue || !marks.equals(feed.sent));
+    }
+
+    /** A round that has moved a stage on by the whole interval is passed on at once, or each stage would fall behind by as much again. */
+    private boolean canWait(Feed feed, List<RangeWatermark> marks) {
+        Optional<Long> awaited = idleness.ofJob();
+        return awaited.isPresent()
+                && !feed.sent.isEmpty()
+                && lowestOf(marks) < awaited.get()
+                && lowestOf(marks) - JobIdleness.MARK_INTERVAL.toMillis() < lowestOf(feed.sent)
+                && nanos() - feed.sentNanos < 2 * JobIdleness.MARK_INTERVAL.toNanos();
+    }
+
+    private static long lowestOf(List<RangeWatermark> marks) {
+        return marks.stream().mapToLong(RangeWatermark::watermark).min().orElse(Long.MAX_VALUE);
     }
 
     /** @param mayAddTwice whether to add them even to a commit that has older ones */

@@ -79,6 +79,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final MigrationSource departures;
     private final QueryHandler reads;
     private final ConnectionWarmupHandler greetings;
+    private final JobIdleness idleness;
     private final WatermarkEmitter marks;
     private final ProgressRounds progressRounds;
     private final SavepointHandler cuts;
@@ -188,11 +189,12 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 facilities,
                 committer::restatement,
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
-        this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts);
-        this.progressRounds = new ProgressRounds(workshop, ranges.values(), link);
+        this.idleness = new JobIdleness(facilities, ranges.values(), link);
+        this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts, idleness);
+        this.progressRounds = new ProgressRounds(workshop, ranges.values(), link, idleness);
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
-                workshop, ranges.values(), snapshots, cuts, guard, scrubber, worker, parts::problems);
+                workshop, ranges.values(), snapshots, cuts, idleness, guard, scrubber, worker, parts::problems);
 
         parts.onStart(link::start);
         parts.onStart(this::proveItCanCommit).reporting(committer::problems);
@@ -255,6 +257,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             }
             case Message.Unchanged unchanged -> {
                 workshop.stages().onHeldRecords(unchanged.heldRecords());
+                idleness.onHeard(unchanged.idleUntilWatermark());
                 link.heardFrom(unchanged.controller());
             }
             case Message.Evicted(long nonce)
@@ -351,6 +354,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());
+        idleness.onAssignment();
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());

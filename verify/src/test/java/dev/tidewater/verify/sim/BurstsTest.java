@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.port.CoverageMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,20 @@ class BurstsTest extends StagedMaps {
         }
 
         assertThat(millisUntilAnswered()).isPositive();
+    }
+
+    @Test
+    void callsThatAllMissAtTheSameNamesAreSeldomParked() {
+        startWithColdMaps(3_000, 10);
+        long parkedBefore = world.coverage().count(CoverageMark.CALL_PARKED);
+
+        for (int key = 0; key < 3_000; key++) {
+            send(key, 4, 1);
+        }
+
+        millisUntilAnswered();
+        assertThat(world.coverage().count(CoverageMark.LOADED_BEFORE_CALL)).isGreaterThan(4_000);
+        assertThat(world.coverage().count(CoverageMark.CALL_PARKED) - parkedBefore).isLessThan(2_000);
     }
 
     private void sendBursts(int keys, int entries) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.membership;
 
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -132,7 +133,7 @@ public final class Assignments {
     /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
     public void tick() {
         heldRecords = findHeldRecords();
-        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address(), heldRecords);
+        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address(), heldRecords, findIdleUntilWatermark());
         upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
         upToDate.clear();
     }
@@ -194,6 +195,19 @@ public final class Assignments {
             });
         }
         toSend.clear();
+    }
+
+    /** Empty unless every worker says that it is idle. */
+    private Optional<Long> findIdleUntilWatermark() {
+        long lowest = Long.MAX_VALUE;
+        for (Member member : state.members()) {
+            Optional<Long> own = roster.reportOf(member.term()).flatMap(Report::idleUntilWatermark);
+            if (own.isEmpty()) {
+                return own;
+            }
+            lowest = Math.min(lowest, own.get());
+        }
+        return Optional.of(lowest);
     }
 
     /** Those in the workers' last checkpoints. */

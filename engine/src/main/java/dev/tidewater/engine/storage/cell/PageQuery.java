@@ -24,6 +24,10 @@ public record PageQuery(
         this(key, from, until, wantedBytes, 0);
     }
 
+    public PageQuery withKey(byte[] otherKey) {
+        return new PageQuery(otherKey, from, until, wantedBytes, aheadBytes, backward);
+    }
+
     public PageQuery withAheadBytes(int bytes) {
         return new PageQuery(key, from, until, wantedBytes, bytes, backward);
     }

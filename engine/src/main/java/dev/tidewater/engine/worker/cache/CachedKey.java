@@ -61,6 +61,11 @@ public final class CachedKey extends RecentCells {
         return held != null || (page != null && page.cells.length > 0);
     }
 
+    /** Whether any read of it would miss. */
+    public boolean isCold() {
+        return pageCount() == 0 && held == null;
+    }
+
     public boolean isHolding() {
         return held != null;
     }

@@ -42,6 +42,8 @@ final class CallRunner {
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Predicate<PendingCall> followsOnlyEvents;
     private final Consumer<PendingCall> onWoken;
+    private final UsualMisses missesOfEvents = new UsualMisses();
+    private final UsualMisses missesOfTimers = new UsualMisses();
     private long requestCount;
 
     /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
@@ -84,6 +86,12 @@ final class CallRunner {
             return;
         }
         boolean isNext = isNextOfItsKey.test(pending);
+        if (pending.attempts == 0) {
+            pending.phase = Phase.IDLE;
+            if (isNext && loadsBeforeStart(pending)) {
+                return;
+            }
+        }
         WriteSet earlierWrites = null;
         if (pending.peeks || pending.call == null || !pending.call.isParked()) {
             if (pending.peeks) {
@@ -112,6 +120,29 @@ final class CallRunner {
         }
         enter(pending);
         onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
+    }
+
+    /** Returns whether a call that has not been started now waits for a page that it is likely to need. */
+    private boolean loadsBeforeStart(PendingCall pending) {
+        if (pending.coldStart == null && pending.key.cached.isCold()) {
+            pending.coldStart = (pending.work instanceof OfEvent ? missesOfEvents : missesOfTimers).newCall();
+        }
+        PageQuery query = pending.coldStart == null ? null : pending.coldStart.nextLoad(cache, pending.key.cached);
+        if (query == null) {
+            return false;
+        }
+        witness.saw(CoverageMark.LOADED_BEFORE_CALL);
+        workshop.facilities().tally().misses++;
+        pending.version = pending.key.version;
+        pending.outcome = new Outcome.Missed(query);
+        pending.phase = Phase.WAITING;
+        cache.load(pending.key.cached, query, () -> {
+            if (isStillWaiting(pending, 0)) {
+                pending.phase = Phase.WOKEN;
+                onWoken.accept(pending);
+            }
+        });
+        return true;
     }
 
     private void enter(PendingCall pending) {
@@ -200,6 +231,10 @@ final class CallRunner {
             case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
                 pending.hasEnded = true;
                 call.dropReplies();
+                if (pending.coldStart != null) {
+                    pending.coldStart.onEnded();
+                    pending.coldStart = null;
+                }
                 if (pending.rehearses) {
                     endRehearsal(pending, call);
                 }
@@ -233,6 +268,9 @@ final class CallRunner {
         boolean runsOnce = call.isParked() && pending.key.calls == 1 && !pending.peeks;
         cache.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
+                if (pending.coldStart != null) {
+                    pending.coldStart.onMissAnswered(query, pages);
+                }
                 call.onLoaded(query, pages);
                 wake(pending, call);
             }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * An event or a timer whose turn has not come, or whose call is waiting. Nothing that it has done is visible until it retires.
  *
  * <pre>
- * IDLE    → WAITING, DONE   it is started
+ * IDLE    → WAITING, DONE   it is started, or first waits for one of the {@link UsualMisses}
  * WAITING → WOKEN           its page or its reply has come
  * WOKEN   → WAITING, DONE   it goes on
  * any     → IDLE            it has become stale, has ended a rehearsal, or wants state or a service before it is sure to be right
@@ -145,6 +145,9 @@ final class PendingCall {
 
     /** Whether it waits to be started ahead of its turn. */
     boolean isQueued;
+
+    /** Null unless its key was cold when it was first to start. */
+    UsualMisses.@Nullable OfCall coldStart;
 
     long chargedBytes;
 

@@ -269,6 +269,12 @@ public final class RangeProcessor {
         return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
     }
 
+    /** Marks of earlier stages that are lower than this would make no difference to its timers. */
+    public long awaitedMark() {
+        boolean readsMarks = workshop.stages().of(sealed.range().partition()).stage().isInternal();
+        return timers == null || !readsMarks ? Long.MAX_VALUE : timers.awaitedWatermark();
+    }
+
     /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
     public boolean isLoadingVersions() {
         return position()

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeTimers {
     private static final byte[] EMPTY = {};
+    private static final long NEAR_MILLIS = 5_000;
 
     private final RangeCache cache;
     private final ChangedCells changes;
@@ -80,6 +81,12 @@ final class RangeTimers {
         // Asked even while the others are loading, so that a new owner waits for both domains at once.
         due = processingTime.firstDue(nowMillis);
         return isPending(watermark) ? Optional.empty() : due;
+    }
+
+    /** That of the next timer in event time. One in processing time is shown the watermark, and so wants it fresh when it is near. */
+    long awaitedWatermark() {
+        boolean isNear = Math.max(0, processingTime.earliestMillis()) - NEAR_MILLIS <= nowMillis();
+        return isNear ? WatermarkRule.NONE : eventTime.earliestMillis();
     }
 
     /** The highest time, up to the watermark, through which every timer has fired. */
