@@ -267,7 +267,10 @@ public sealed interface Message {
      */
     @Case(8)
     record Unchanged(
-            @Field(1) Address controller, @Field(115) List<HeldRecord> heldRecords, @Field(340) Optional<Long> idleUntilWatermark) implements Notice {}
+            @Field(1) Address controller,
+            @Field(115) List<HeldRecord> heldRecords,
+            @Field(340) Optional<Long> idleUntilWatermark)
+            implements Notice {}
 
     /** Controller to worker: its term is over. */
     @Case(9)

@@ -64,5 +64,5 @@ public record Report(
         @Field(250) List<VerdictReport> verdicts,
         @Field(260) List<PendingOutputs> pendingOutputs,
         @Field(261) List<String> scatteredOutputs,
- @Field(340) Optional<Long> idleUntilWatermark,
+        @Field(340) Optional<Long> idleUntilWatermark,
         @Field(350) Optional<Checkup> checkup) {}

@@ -148,7 +148,7 @@ final class HeartbeatBuilder {
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending,
                 outputs.scatteredTopics(),
-idleness.ofTerm(),
+                idleness.ofTerm(),
                 checkup);
     }
 

@@ -35,7 +35,8 @@ final class JobIdleness {
         this.counters = context.tally();
         this.ranges = ranges;
         this.link = link;
-        this.idleAfterNanos = TIMEOUTS_UNTIL_IDLE * context.settings().failureTimeout().toNanos();
+        this.idleAfterNanos =
+                TIMEOUTS_UNTIL_IDLE * context.settings().failureTimeout().toNanos();
         this.activeNanos = loop.nanos();
     }
 
@@ -70,6 +71,8 @@ final class JobIdleness {
 
     /** The same for the whole job. */
     Optional<Long> ofJob() {
-        return link.hearsLeader() ? heard.flatMap(others -> ofTerm().map(own -> Math.min(own, others))) : Optional.empty();
+        return link.hearsLeader()
+                ? heard.flatMap(others -> ofTerm().map(own -> Math.min(own, others)))
+                : Optional.empty();
     }
 }

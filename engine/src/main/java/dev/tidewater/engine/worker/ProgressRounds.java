@@ -121,8 +121,10 @@ final class ProgressRounds {
     private void makeRound() {
         nextRoundNanos = Long.MAX_VALUE;
         lastRoundNanos = loop.nanos();
-        long idleMarksNanos = idleness.ofJob().isPresent() ? JobIdleness.MARK_INTERVAL.toNanos() : TIMEOUTS_PER_IDLE_MARKS
-                * context.facilities().settings().failureTimeout().toNanos();
+        long idleMarksNanos = idleness.ofJob().isPresent()
+                ? JobIdleness.MARK_INTERVAL.toNanos()
+                : TIMEOUTS_PER_IDLE_MARKS
+                        * context.facilities().settings().failureTimeout().toNanos();
         boolean isWanted = !isIdle(lastRoundNanos) || lastRoundNanos - lastWantedNanos >= idleMarksNanos;
         if (isWanted) {
             lastWantedNanos = lastRoundNanos;

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -94,7 +95,12 @@ final class WatermarkEmitter {
     }
 
     WatermarkEmitter(
-            TaskContext workshop, Job job, JobTopology layout, Collection<RangeTask> ranges, SavepointHandler cuts, JobIdleness idleness) {
+            TaskContext workshop,
+            Job job,
+            JobTopology layout,
+            Collection<RangeTask> ranges,
+            SavepointHandler cuts,
+            JobIdleness idleness) {
         this.idleness = idleness;
         this.cuts = cuts;
         this.workshop = workshop;

@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.port.CoverageMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.CoverageMark;
 import org.junit.jupiter.api.Test;
 
 /** Keys send many events at once, each for another cold page, to a range that has not landed. */
@@ -70,7 +70,8 @@ class BurstsTest extends StagedMaps {
 
         millisUntilAnswered();
         assertThat(world.coverage().count(CoverageMark.LOADED_BEFORE_CALL)).isGreaterThan(4_000);
-        assertThat(world.coverage().count(CoverageMark.CALL_PARKED) - parkedBefore).isLessThan(2_000);
+        assertThat(world.coverage().count(CoverageMark.CALL_PARKED) - parkedBefore)
+                .isLessThan(2_000);
     }
 
     private void sendBursts(int keys, int entries) {

@@ -1,7 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.cluster.Machine;
-import dev.tidewater.verify.sim.cluster.Cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -9,6 +7,8 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Timer;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,10 +20,14 @@ class IdleJobTest extends StagedCounts {
 
     IdleJobTest() {
         super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
-                .eventTime(EventTime.<String>ofRecords(Duration.ofSeconds(1)).idleAfter(Duration.ofSeconds(1)).lateTo("late"))
+                .eventTime(EventTime.<String>ofRecords(Duration.ofSeconds(1))
+                        .idleAfter(Duration.ofSeconds(1))
+                        .lateTo("late"))
                 .writing(SECOND)
                 .process((key, value, context) -> context.emit(SECOND, key, value))
-                .then(Job.reading(SECOND).writing(THIRD).process((key, value, context) -> context.emit(THIRD, key, value)))
+                .then(Job.reading(SECOND)
+                        .writing(THIRD)
+                        .process((key, value, context) -> context.emit(THIRD, key, value)))
                 .then(Job.reading(THIRD)
                         .writing(COUNTS)
                         .onTimer((key, _, context) -> context.emit(COUNTS, key, 1L))

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.membership;
 
-import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -17,6 +16,7 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,7 +133,8 @@ public final class Assignments {
     /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
     public void tick() {
         heldRecords = findHeldRecords();
-        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address(), heldRecords, findIdleUntilWatermark());
+        Message.Unchanged unchanged =
+                new Message.Unchanged(context.exchange().address(), heldRecords, findIdleUntilWatermark());
         upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
         upToDate.clear();
     }

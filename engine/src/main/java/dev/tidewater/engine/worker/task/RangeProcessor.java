@@ -271,7 +271,8 @@ public final class RangeProcessor {
 
     /** Marks of earlier stages that are lower than this would make no difference to its timers. */
     public long awaitedMark() {
-        boolean readsMarks = workshop.stages().of(sealed.range().partition()).stage().isInternal();
+        boolean readsMarks =
+                workshop.stages().of(sealed.range().partition()).stage().isInternal();
         return timers == null || !readsMarks ? Long.MAX_VALUE : timers.awaitedWatermark();
     }
 

@@ -34,7 +34,8 @@ final class UsualMisses {
 
     private void onSample(List<PageQuery> misses) {
         int common = 0;
-        while (common < Math.min(misses.size(), lastSample.size()) && areAlike(misses.get(common), lastSample.get(common))) {
+        while (common < Math.min(misses.size(), lastSample.size())
+                && areAlike(misses.get(common), lastSample.get(common))) {
             common++;
         }
         usual = misses.subList(0, common);
