@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -63,9 +64,10 @@ final class BatchReader implements AutoCloseable {
                 SnappySizes.check(array, body, end - body);
             }
             window = scratch;
-            source = batch.compressionType() == CompressionType.ZSTD && !ZstdFrames.IS_LOADED
-                    ? ZstdFrames.readInJava(array, body, end - body)
-                    : batch.recordInputStream(buffers);
+            Optional<InputStream> own = batch.compressionType() == CompressionType.ZSTD
+                    ? ZstdFrames.open(array, body, end - body)
+                    : Optional.empty();
+            source = own.orElseGet(() -> batch.recordInputStream(buffers));
         } else {
             source = null;
             window = array;

@@ -2,26 +2,52 @@ package dev.tidewater.adapters.kafka;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import io.airlift.compress.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
-/** Compresses batches with one zstd context, where Kafka's own stream sets one up for each. Only one thread may use it. */
+/** Compresses batches with one zstd context, where Kafka's own stream sets one up for each. Only one thread may use an instance. */
 final class ZstdFrames implements BatchCompressor, AutoCloseable {
-    /** If not, this process writes LZ4, and reads what others wrote with {@link #readInJava}. */
+    /** If not, this process writes LZ4, and reads what others wrote in Java. */
     static final boolean IS_LOADED =
             NativeCompression.problemWith(CompressionType.ZSTD).isEmpty();
 
     private static final int LEVEL = 1;
+    private static final int SMALL_BYTES = 128 << 10;
+    private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
     private @Nullable ZstdCompressCtx context;
 
-    /** Slower than the library, and only for windows of up to 8 MiB, which ours are. */
-    static InputStream readInJava(byte[] array, int start, int length) {
-        return new ZstdInputStream(new ByteArrayInputStream(array, start, length));
+    /**
+     * Gives a batch's records, unless Kafka's own stream is the way to read them. The reader in Java is only for windows of up to
+     * 8 MiB, which ours are.
+     */
+    static Optional<InputStream> open(byte[] array, int start, int length) {
+        return IS_LOADED
+                ? decompressIfSmall(array, start, length).map(ByteArrayInputStream::new)
+                : Optional.of(new ZstdInputStream(new ByteArrayInputStream(array, start, length)));
+    }
+
+    /** Setting a stream up takes longer than decompressing a few KB. Our own frames say how much they hold. */
+    private static Optional<byte[]> decompressIfSmall(byte[] array, int start, int length) {
+        long size = length == 0 ? 0 : Zstd.getFrameContentSize(array, start, length);
+        if (size <= 0 || size > SMALL_BYTES) {
+            return Optional.empty();
+        }
+        byte[] content = new byte[(int) size];
+        try {
+            int read = DECOMPRESSORS.get().decompressByteArray(content, 0, content.length, array, start, length);
+            return read == content.length ? Optional.of(content) : Optional.empty();
+        } catch (ZstdException _) {
+            // More frames follow, or it is damaged. The stream copes with the one and reports the other.
+            return Optional.empty();
+        }
     }
 
     @Override
