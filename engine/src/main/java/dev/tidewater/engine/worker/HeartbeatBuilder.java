@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.protocol.Checkup;
+import dev.tidewater.engine.protocol.Demand;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
@@ -15,6 +17,7 @@ import dev.tidewater.engine.worker.commit.TermOutputs;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.TroubleLog;
 import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
 import java.time.Duration;
@@ -147,9 +150,17 @@ final class HeartbeatBuilder {
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending,
+                demands(),
                 outputs.scatteredTopics(),
                 idleness.ofTerm(),
                 checkup);
+    }
+
+    private List<Demand> demands() {
+        return ranges.stream()
+                .filter(_ -> facilities.features().has(Feature.DEMAND))
+                .flatMap(range -> range.whileOpen().flatMap(RangeProcessor::demand).stream())
+                .toList();
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
