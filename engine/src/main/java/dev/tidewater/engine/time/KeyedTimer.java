@@ -36,6 +36,13 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
         return new KeyedTimer(key, new Timer(domain, timeOf(name), tag), name);
     }
 
+    public static boolean isOfKey(byte[] name, byte[] key) {
+        ByteReader in = new ByteReader(name, KEY_AT, name.length - KEY_AT);
+        int length = in.readVarInt();
+        int start = in.skip(length);
+        return Arrays.equals(name, start, start + length, key, 0, key.length);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof KeyedTimer that && Arrays.equals(name, that.name);

@@ -13,7 +13,6 @@ import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -188,8 +187,12 @@ final class KeyGroupTimers {
             return true;
         }
         int found = find(bound);
-        return near.subList(0, found < 0 ? -1 - found : found).stream()
-                .anyMatch(name -> Arrays.equals(KeyedTimer.named(name).key(), timerKey));
+        for (int i = 0; i < (found < 0 ? -1 - found : found); i++) {
+            if (KeyedTimer.isOfKey(near.get(i), timerKey)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** As {@link Collections#binarySearch}. The timer that fires is the first. */
