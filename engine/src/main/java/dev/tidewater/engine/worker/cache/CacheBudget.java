@@ -8,11 +8,6 @@ public final class CacheBudget {
     /** Keeps one sweep near a millisecond. */
     private static final int STEPS_PER_SWEEP = 16384;
 
-    private static final int MIN_STEPS_PER_SWEEP = 2048;
-
-    /** About what a step frees while there are pages to evict. */
-    private static final int BYTES_PER_STEP = 16;
-
     private static final int STEPS_PER_VISIT = 128;
 
     /** When the hand goes round and round and frees less than this, the rest is held by calls and writes, and needs time. */
@@ -31,9 +26,6 @@ public final class CacheBudget {
     private long usedBytes;
     private long roundsOverBudget;
     private int sweepsToSkip;
-
-    /** By how much the last sweep left it over its budget. */
-    private long excessBytes;
 
     private final RunAheadBudget runAhead;
     private final ParkedCopies parkedCopies;
@@ -94,8 +86,7 @@ public final class CacheBudget {
         long usedBefore = usedBytes;
         int passedOver = 0;
         int swept = 0;
-        int steps = stepsOfNextSweep();
-        while (swept < steps && usedBytes > budgetBytes && passedOver < caches.size()) {
+        while (swept < STEPS_PER_SWEEP && usedBytes > budgetBytes && passedOver < caches.size()) {
             // At twice the budget, processing waits for memory, so even a little is worth the time.
             boolean isWorthIt = pressure() > 2 || caches.getFirst().isWorthSweeping();
             passedOver = isWorthIt ? 0 : passedOver + 1;
@@ -108,15 +99,6 @@ public final class CacheBudget {
         roundsOverBudget = usedBytes > budgetBytes ? roundsOverBudget : 0;
         boolean wasFutile = usedBefore - usedBytes < (long) swept * MIN_BYTES_PER_STEP;
         sweepsToSkip = wasFutile && roundsOverBudget > 2L * caches.size() ? SWEEPS_PER_REST : 0;
-        excessBytes = Math.max(0, usedBytes - budgetBytes);
-    }
-
-    /** What the last sweep could not free has had no time to change, so the next need only keep up with what has been added. */
-    private int stepsOfNextSweep() {
-        long addedBytes = usedBytes - budgetBytes - excessBytes;
-        return excessBytes == 0 || roundsOverBudget == 0 || pressure() > 2
-                ? STEPS_PER_SWEEP
-                : Math.clamp(addedBytes / BYTES_PER_STEP, MIN_STEPS_PER_SWEEP, STEPS_PER_SWEEP);
     }
 
     /** Writes that held their pages no longer do, so the sweep has something to find. */
