@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.transport;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -12,7 +13,7 @@ final class Backlog {
 
     /** What all of a node's backlogs hold together. */
     static final class Total {
-        private long bytes;
+        private final AtomicLong bytes = new AtomicLong();
     }
 
     private final Deque<byte[]> messages = new ArrayDeque<>();
@@ -26,7 +27,7 @@ final class Backlog {
     /** Returns false if the message was dropped. Stuck peers cannot use up the room of one that is keeping up. */
     boolean offer(byte[] message) {
         boolean keepingUp = messages.isEmpty() || bytes + Frames.weight(message) <= Sockets.UNSENT_BYTES;
-        if (!keepingUp && (bytes > MAX_BYTES || total.bytes > MAX_NODE_BYTES)) {
+        if (!keepingUp && (bytes > MAX_BYTES || total.bytes.get() > MAX_NODE_BYTES)) {
             return false;
         }
         messages.add(message);
@@ -51,6 +52,6 @@ final class Backlog {
 
     private void count(long change) {
         bytes += change;
-        total.bytes += change;
+        total.bytes.addAndGet(change);
     }
 }

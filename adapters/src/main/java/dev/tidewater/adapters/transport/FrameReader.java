@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.transport;
 
+import java.util.function.BiConsumer;
+import io.netty.channel.Channel;
 import dev.tidewater.engine.port.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,17 +20,22 @@ import org.slf4j.LoggerFactory;
 final class FrameReader extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
 
-    /** A longer message's array grows as its bytes arrive, so a length alone cannot claim much memory. */
-    private static final int FIRST_ALLOCATION_BYTES = 256 << 10;
+    /**
+     * A longer message's array grows as its bytes arrive, so a length alone cannot claim much memory. A usual piece of a move is a
+     * little over 256 KiB, and must fit.
+     */
+    private static final int FIRST_ALLOCATION_BYTES = 320 << 10;
 
     private final Function<Network.Lane, Inbox> inboxes;
+    private final BiConsumer<Channel, Network.Lane> onGreeted;
     private final Refusals refusals;
     private @Nullable Inbox inbox;
     private byte @Nullable [] message;
     private int length;
     private int filled;
 
-    FrameReader(Function<Network.Lane, Inbox> inboxes, Refusals refusals) {
+    FrameReader(Function<Network.Lane, Inbox> inboxes, BiConsumer<Channel, Network.Lane> onGreeted, Refusals refusals) {
+        this.onGreeted = onGreeted;
         this.refusals = refusals;
         this.inboxes = inboxes;
     }
@@ -39,10 +46,12 @@ final class FrameReader extends ByteToMessageDecoder {
             if (inbox != null) {
                 readMessage(context, in, inbox);
             } else if (in.readableBytes() >= Frames.GREETING_BYTES) {
-                inbox = inboxes.apply(Frames.readGreeting(in));
+                Network.Lane lane = Frames.readGreeting(in);
+                inbox = inboxes.apply(lane);
                 // Under TLS, no byte comes this far until the peer has proved its membership.
                 Optional.ofNullable(context.pipeline().get(UnauthenticatedLimit.Account.class))
                         .ifPresent(context.pipeline()::remove);
+                onGreeted.accept(context.channel(), lane);
             }
         } catch (ProtocolException e) {
             refusals.note(context.channel().remoteAddress(), String.valueOf(e.getMessage()));

@@ -34,12 +34,16 @@ final class Handover extends ChannelInboundHandlerAdapter {
             Channel channel = context.channel();
             Optional.ofNullable(context.pipeline().get(UnauthenticatedLimit.Account.class))
                     .ifPresent(context.pipeline()::remove);
-            var _ = channel.deregister().addListener(_ -> {
-                if (channel.isOpen()) {
-                    var _ = io.register(channel);
-                }
-            });
+            move(channel, io);
         }
+    }
+
+    static void move(Channel channel, EventLoopGroup thread) {
+        var _ = channel.deregister().addListener(_ -> {
+            if (channel.isOpen()) {
+                var _ = thread.register(channel);
+            }
+        });
     }
 
     @Override

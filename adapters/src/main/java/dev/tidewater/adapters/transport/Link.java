@@ -71,7 +71,7 @@ final class Link {
         if (connection == null) {
             connection = new Connection();
             long waitNanos = Math.max(0, nextDialNanos - System.nanoTime());
-            var _ = sockets.thread().schedule(connection::dial, waitNanos, TimeUnit.NANOSECONDS);
+            var _ = sockets.thread(lane).schedule(connection::dial, waitNanos, TimeUnit.NANOSECONDS);
         }
         return connection;
     }
@@ -92,7 +92,7 @@ final class Link {
             if (channel != null && !flushPending) {
                 flushPending = true;
                 Channel up = channel;
-                sockets.thread().execute(() -> flush(up));
+                sockets.thread(lane).execute(() -> flush(up));
             }
         }
 

@@ -36,7 +36,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -44,7 +43,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Owns the I/O thread, and opens and tunes sockets. Every connection, in or out, is set up by {@link #pipeline}. */
+/**
+ * Owns the I/O threads, and opens and tunes sockets. Every connection, in or out, is set up by {@link #pipeline}. Each lane has a
+ * thread, so that no urgent message waits while a large one is copied or encrypted.
+ */
 final class Sockets implements AutoCloseable {
     /** Enough to keep a connection busy between wake-ups. More would hide a slow peer from the sender's pacing. */
     static final int UNSENT_BYTES = 128 << 10;
@@ -66,6 +68,7 @@ final class Sockets implements AutoCloseable {
     private static final int HEAP_SHARES = 8;
 
     private final EventLoopGroup io = newThread("network");
+    private final EventLoopGroup bulk = newThread("network-bulk");
 
     /** Without TLS it is the I/O thread. */
     private final EventLoopGroup acceptor;
@@ -83,9 +86,15 @@ final class Sockets implements AutoCloseable {
         }
     }
 
-    /** The I/O thread. */
-    ScheduledExecutorService thread() {
-        return io;
+    EventLoopGroup thread(Network.Lane lane) {
+        return lane == Network.Lane.BULK ? bulk : io;
+    }
+
+    /** An accepted connection starts on the urgent lane's thread, since only its greeting names its lane. */
+    void onGreeted(Channel channel, Network.Lane lane) {
+        if (lane == Network.Lane.BULK) {
+            Handover.move(channel, bulk);
+        }
     }
 
     Refusals refusals() {
@@ -125,10 +134,10 @@ final class Sockets implements AutoCloseable {
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
     }
 
-    /** Either the handler's channel becomes active or {@code onFailure} is called, on the I/O thread. */
+    /** Either the handler's channel becomes active or {@code onFailure} is called, on the lane's thread. */
     void dial(Address peer, Network.Lane lane, ChannelHandler handler, Consumer<Throwable> onFailure) {
         Bootstrap bootstrap = new Bootstrap()
-                .group(io)
+                .group(thread(lane))
                 .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MILLIS)
                 .handler(pipeline(MutualTls::dialling, () -> handler));
@@ -143,19 +152,19 @@ final class Sockets implements AutoCloseable {
             try {
                 var _ = bootstrap.connect(resolve(peer)).addListener(dialled -> {
                     if (!dialled.isSuccess()) {
-                        execute(() -> onFailure.accept(dialled.cause()));
+                        execute(lane, () -> onFailure.accept(dialled.cause()));
                     }
                 });
             } catch (UnknownHostException e) {
-                execute(() -> onFailure.accept(e));
+                execute(lane, () -> onFailure.accept(e));
             }
         });
     }
 
-    /** Runs an action on the I/O thread, or not at all once that is closed. */
-    void execute(Runnable action) {
+    /** Runs an action on a lane's thread, or not at all once that is closed. */
+    void execute(Network.Lane lane, Runnable action) {
         try {
-            io.execute(action);
+            thread(lane).execute(action);
         } catch (RejectedExecutionException _) {
             // Messages may be lost, and those sent while closing are.
         }
@@ -178,6 +187,7 @@ final class Sockets implements AutoCloseable {
         // In this order, so that no connection is handed to a thread that has ended.
         var _ = acceptor.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         var _ = io.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        var _ = bulk.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private static EventLoopGroup newThread(String name) {

@@ -5,7 +5,7 @@ import dev.tidewater.engine.port.Network;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -24,7 +24,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
     private final Inbox urgent;
     private final Inbox bulk;
     private final Address address;
-    private final Map<Route, Link> links = new HashMap<>();
+
+    /** Only its lane's thread adds, uses or removes a link. */
+    private final Map<Route, Link> links = new ConcurrentHashMap<>();
+
     private final Backlog.Total unsent = new Backlog.Total();
     private volatile @Nullable Listener listener;
 
@@ -34,10 +37,12 @@ public final class TcpNetwork implements Network, AutoCloseable {
         this.loop = loop;
         this.urgent = new Inbox(loop, this::announce, this::deliver);
         this.bulk = new Inbox(loop, _ -> {}, this::deliver);
-        int port = sockets.listen(listen, () -> new FrameReader(this::inbox, sockets.refusals()));
+        int port = sockets.listen(listen, () -> new FrameReader(this::inbox, sockets::onGreeted, sockets.refusals()));
         this.address = new Address(NetUtil.toSocketAddressString(advertisedHost, port));
-        var _ = sockets.thread()
-                .scheduleWithFixedDelay(this::closeUnusedLinks, IDLE_MINUTES, IDLE_MINUTES, TimeUnit.MINUTES);
+        for (Lane lane : Lane.values()) {
+        var _ = sockets.thread(lane)
+                .scheduleWithFixedDelay(() -> closeUnusedLinks(lane), IDLE_MINUTES, IDLE_MINUTES, TimeUnit.MINUTES);
+        }
     }
 
     /**
@@ -74,7 +79,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     public void connect(Address peer) {
         if (!peer.equals(address)) {
             for (Lane lane : Lane.values()) {
-                sockets.execute(() -> link(peer, lane).open());
+                sockets.execute(lane, () -> link(peer, lane).open());
             }
         }
     }
@@ -88,7 +93,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
         if (peer.equals(address)) {
             inbox(lane).receiveOwn(message);
         } else {
-            sockets.execute(() -> link(peer, lane).send(message));
+            sockets.execute(lane, () -> link(peer, lane).send(message));
         }
     }
 
@@ -111,8 +116,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
                 _ -> new Link(sockets, peer, lane, new Backlog(unsent), () -> loop.execute(() -> reportGone(peer))));
     }
 
-    private void closeUnusedLinks() {
-        links.values().removeIf(Link::closeIfUnused);
+    private void closeUnusedLinks(Lane lane) {
+        links.entrySet().removeIf(link -> link.getKey().lane() == lane && link.getValue().closeIfUnused());
     }
 
     private void announce(byte[] message) {
