@@ -54,7 +54,9 @@ final class Cluster {
             Settings.DEFAULTS.moveDeadline(),
             Settings.DEFAULTS.failureTimeout(),
             Settings.DEFAULTS.collectionInterval(),
-            Settings.DEFAULTS.callTimeout());
+            Settings.DEFAULTS.callTimeout(),
+            /* latencyObjective= */ Duration.ofDays(1),
+            /* slowWorkersPercent= */ 0);
 
     /** No port takes any time, so after this long without progress there is none to come, and the status is up to date. */
     private static final long QUIET_NANOS =
@@ -232,12 +234,13 @@ final class Cluster {
         }
     }
 
-    /** After a crash the new worker holds its requests back for a while, in which nothing else happens. */
+    /** After a crash the new worker holds its requests back for a while, which may be long enough to count as a stall. */
     private JobStatus runUntilAnswered() {
+        long startNanos = loop.nanos();
         while (true) {
             runUntilQuiet();
             JobStatus status = ask(Client::status);
-            if (!status.problems().isEmpty()
+            if (loop.nanos() - startNanos > PATIENCE_NANOS
                     || status.ranges().stream()
                             .noneMatch(range -> range.waitsFor().equals(Optional.of(Wait.SERVICE)))) {
                 return status;
