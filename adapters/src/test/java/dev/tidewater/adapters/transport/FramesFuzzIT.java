@@ -51,7 +51,7 @@ class FramesFuzzIT extends FuzzTarget {
         List<String> messages = new ArrayList<>();
         Inbox inbox = new Inbox(
                 Runnable::run, _ -> {}, message -> messages.add(HexFormat.of().formatHex(message)));
-        EmbeddedChannel channel = new EmbeddedChannel(new FrameReader(_ -> inbox, new Refusals()));
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameReader(_ -> inbox, (_, _) -> {}, new Refusals()));
         for (int at = 0; at < input.length && channel.isOpen(); at += pieceBytes) {
             channel.writeInbound(Unpooled.wrappedBuffer(input, at, Math.min(pieceBytes, input.length - at)));
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.transport;
 
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -131,6 +132,26 @@ abstract class NetworkContract {
         Node restarted = new Node(receiver.port());
         sender.send(restarted, Lane.URGENT, new byte[] {3});
         assertThat(restarted.next()).isEqualTo(new byte[] {3});
+    }
+
+    @Test
+    void anUrgentMessageArrivesWhileTheThreadOfABulkOneIsHeldUp() throws Exception {
+        Semaphore arrivals = new Semaphore(0);
+        Semaphore release = new Semaphore(0);
+        TcpNetwork receiver = TcpNetwork.bind(new InetSocketAddress(LOOPBACK, 0), "127.0.0.1", tls(), _ -> {
+            arrivals.release();
+            release.acquireUninterruptibly();
+        });
+        opened.add(() -> release.release(3));
+        opened.add(receiver);
+        Node sender = new Node(0);
+        // A connection's first message may come with its greeting, and so on the other thread.
+        release.release();
+
+        for (Lane lane : List.of(Lane.BULK, Lane.BULK, Lane.URGENT)) {
+            sender.network.send(receiver.address(), lane, new byte[1]);
+            await().atMost(Duration.ofSeconds(20)).pollDelay(Duration.ofMillis(300)).until(arrivals::tryAcquire);
+        }
     }
 
     @Test

@@ -61,7 +61,7 @@ class TcpNetworkTest extends NetworkContract {
     }
 
     @Test
-    void opensBothLanesToAThousandPeersOnOneThread() throws Exception {
+    void opensBothLanesToAThousandPeersOnAFewThreads() throws Exception {
         // Linux routes all of 127/8 to loopback, so one listener can stand for every peer.
         assumeTrue(Epoll.isAvailable());
         Node sender = new Node(0);

@@ -26,14 +26,12 @@ public sealed interface Response {
      * There is no more when {@code nextPosition} is negative.
      *
      * @param lacksKeys whether owners before the sender may have keys in memory that it has not
-     * @param lacksReadAhead whether the sender has only the briefs of many keys
      */
     @Case(4)
     record WorkingSet(
             @Field(3) List<PackedKey> packedKeys,
             @Field(2) int nextPosition,
-            @Field(value = 310, optional = true) boolean lacksKeys,
-            @Field(value = 311, optional = true) boolean lacksReadAhead)
+            @Field(value = 310, optional = true) boolean lacksKeys)
             implements Response {}
 
     /** @param leavesInMillis when the sender exits, if it has been told to; only a hint */

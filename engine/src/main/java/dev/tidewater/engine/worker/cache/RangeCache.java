@@ -141,13 +141,8 @@ public final class RangeCache {
         return loadedBytes;
     }
 
-    /** Loads the pages that a call's key is about to walk into, if there is time for that. Nothing waits for them. */
-    public void prefetch(CachedKey key, List<byte[]> names) {
-        for (byte[] name : names) {
-            if (loadsInFlight < MAX_LOADS / 2 && hasRoomForLoad() && key.covering(name) == null) {
-                load(key, new PageQuery(key.key, name, CellNames.after(name), 1, 1), () -> {});
-            }
-        }
+    boolean hasRoomForPrefetch() {
+        return loadsInFlight < MAX_LOADS / 2 && hasRoomForLoad();
     }
 
     public boolean hasRoomForLoad() {

@@ -142,8 +142,7 @@ public final class MigrationSource {
                         _ -> WORKING_SET_BYTES_PER_KEY,
                         partOf(read),
                         keys);
-        WorkingSetCopy own = state.workingSet();
-        return new Response.WorkingSet(keys, next, own.lacksKeys(), !state.hasLanded());
+        return new Response.WorkingSet(keys, next, state.workingSet().lacksKeys());
     }
 
     private static WorkingSetPart partOf(Request.ReadWorkingSet read) {

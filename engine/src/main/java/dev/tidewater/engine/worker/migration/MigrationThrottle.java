@@ -63,6 +63,7 @@ public final class MigrationThrottle {
     private final Map<Long, Flight> flights = new HashMap<>();
     private LoadWindow window;
     private long nextSerial;
+    private long prefetchTurns;
     private boolean scheduled;
     private long freeAtNanos;
     private long hurryUntilNanos;
@@ -93,7 +94,7 @@ public final class MigrationThrottle {
         leavesAtNanos = Optional.of(loop.nanos() + patience.toNanos());
     }
 
-    /** Whether a move's first seconds leave no time for work that can wait, such as merges and prefetches. */
+    /** Whether a move's first seconds leave no time for work that can wait, such as merges. */
     public boolean isPressed() {
         return pace.isInGrace(loop.nanos()) && !rate.hasTimeToSpare();
     }
@@ -114,6 +115,7 @@ public final class MigrationThrottle {
             window = new LoadWindow(loop);
         }
         flights.values().removeIf(flight -> loop.nanos() - flight.sinceNanos() > MAX_FLIGHT_NANOS);
+        prefetchTurns = Math.ceilDiv(rate.prefetchesPerSecond() * settings.tickInterval().toNanos(), 1_000_000_000);
         rankAgain();
         giveOverdueAnswers();
         scheduleTurn();
@@ -123,8 +125,8 @@ public final class MigrationThrottle {
         return recentBytesPerSecond;
     }
 
-    boolean hasReserve() {
-        return rate.hasReserve();
+    boolean takePrefetchTurn() {
+        return prefetchTurns-- > 0;
     }
 
     /** The size to assume for a piece whose own is not known beforehand. */
@@ -218,7 +220,7 @@ public final class MigrationThrottle {
 
     private void take(Turn turn) {
         freeAtNanos =
-                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / rate.bytesPerSecond());
+                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / rate.bytesPerSecondOf(turn.rank()));
         window.onTransferred(turn.bytes());
         if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
             window.onCopyAwaited();

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.worker.cache.Prefetches;
+import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -31,6 +33,7 @@ public final class RangeState {
     private final TermContext facilities;
     private final RangeManifest lineage;
     private final RangeCache cache;
+    private final Prefetches prefetches;
     private final LsmMaintenance upkeep;
     private final Ancestry ancestry;
     private final Homecoming homecoming;
@@ -64,6 +67,7 @@ public final class RangeState {
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), this::load);
+        this.prefetches = new Prefetches(cache, () -> local && facilities.pacer().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
                 facilities.ports(),
                 facilities.settings(),
@@ -143,10 +147,11 @@ public final class RangeState {
         return local || sources.predecessors().findAny().isPresent();
     }
 
-    /** Only from its own disk, and not while a move needs the time. A key asks again at each of its next calls. */
-    public boolean mayPrefetch() {
-        MigrationThrottle pacer = facilities.pacer();
-        return local && workingSet.isDone() && (workingSet.lacksReadAhead() ? pacer.hasReserve() : !pacer.isPressed());
+    /** Says where a key is about to walk. While the working set is on its way, that brings those pages more cheaply. */
+    public void prefetch(CachedKey key, List<byte[]> names) {
+        if (workingSet.isDone()) {
+            prefetches.add(key, names);
+        }
     }
 
     public boolean mustSaveInheritanceFirst() {
@@ -209,6 +214,7 @@ public final class RangeState {
                 upkeep.dropWorkingSets();
             }
             runs.resume();
+            prefetches.catchUp();
             if (!facilities.pacer().isPressed()) {
                 upkeep.mergeIfDue();
             }
@@ -219,6 +225,7 @@ public final class RangeState {
     public void freeze() {
         frozen = true;
         upkeep.freeze();
+        prefetches.clear();
         workingSet.stop();
         restore.stop();
         runs.stop();

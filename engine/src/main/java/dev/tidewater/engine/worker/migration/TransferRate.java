@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Settings;
 final class TransferRate {
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
+    private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
     private static final double YIELD = 0.5;
     private static final double HURRY = 1.6;
     private static final double RISE = 1.12;
@@ -24,6 +25,7 @@ final class TransferRate {
     private static final double IDLE_SHARE_TO_HURRY = 0.2;
     private static final double IDLE_SHARE_TO_RISE = 0.5;
     private static final double IDLE_SHARE_TO_HOLD = 0.35;
+    private static final int MAX_PREFETCHES_PER_SECOND = 8_000;
 
     /** Where answers take long, it is the bytes in flight that hold the copy back, and they follow the rate. */
     private static final double USED_SHARE_TO_RISE_WITH_QUEUE = 0.25;
@@ -35,6 +37,7 @@ final class TransferRate {
     private final CommitDelay commits;
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private double idleShare = 1;
+    private boolean isCrowded;
 
     TransferRate(Settings settings, MovePace pace, CommitDelay commits) {
         this.settings = settings;
@@ -46,17 +49,26 @@ final class TransferRate {
         return bytesPerSecond;
     }
 
+    /** Slowing the keys' briefs saves nothing: each would come by a miss instead, at several times the price. */
+    double bytesPerSecondOf(CopyRank rank) {
+        boolean isExempt = rank.kind() == CopyRank.Kind.WORKING_SET && settings.transferBytesPerSecond() == 0;
+        return isExempt ? Math.max(bytesPerSecond, LEAST_BRIEF_BYTES_PER_SECOND) : bytesPerSecond;
+    }
+
     boolean hasTimeToSpare() {
         return idleShare >= IDLE_SHARE_TO_RISE;
     }
 
-    boolean hasReserve() {
-        return idleShare >= IDLE_SHARE_TO_HOLD;
+    /** Prefetches yield to events as the copy does, in a move or not. Each takes some 40 µs of a core. */
+    int prefetchesPerSecond() {
+        double spareShare = isCrowded ? Math.max(0, idleShare - IDLE_SHARE_TO_HURRY) : 1;
+        return (int) (spareShare * MAX_PREFETCHES_PER_SECOND);
     }
 
     /** @param hasQueue whether pieces are waiting for their turns */
     void endWindow(LoadWindow window, boolean hasQueue) {
         idleShare = (idleShare + window.idleShare()) / 2;
+        isCrowded = window.isCrowded();
         boolean isAtRest = !pace.isMoving() && !hasQueue && window.bytesPerSecond() == 0;
         CommitDelay.Level delay = commits.endWindow(isAtRest || bytesPerSecond <= LEAST_BYTES_PER_SECOND);
         if (settings.transferBytesPerSecond() > 0) {
@@ -70,12 +82,12 @@ final class TransferRate {
     }
 
     private double next(LoadWindow window, CommitDelay.Level delay, boolean hasQueue) {
-        if (delay == CommitDelay.Level.FELT || (window.areEventsShortOfTime() && window.isCrowded())) {
+        if (delay == CommitDelay.Level.FELT || (window.areEventsShortOfTime() && isCrowded)) {
             return YIELD * bytesPerSecond;
         }
         boolean isLimiting = window.bytesPerSecond()
                 > (hasQueue ? USED_SHARE_TO_RISE_WITH_QUEUE : USED_SHARE_TO_RISE) * bytesPerSecond;
-        boolean hasRoom = idleShare >= IDLE_SHARE_TO_HURRY || !window.isCrowded();
+        boolean hasRoom = idleShare >= IDLE_SHARE_TO_HURRY || !isCrowded;
         double hurried = hasRoom ? HURRY * bytesPerSecond : bytesPerSecond / RISE;
         double goal = !window.isCopyAwaited() ? 0 : isLimiting ? hurried : bytesPerSecond;
         return Math.max(strolled(window, delay, isLimiting), Math.min(hurried, Math.max(goal, pace.wanted())));

@@ -9,7 +9,6 @@ import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,15 +23,11 @@ import java.util.function.Predicate;
  * An old owner that gave the range up before it had every brief says so, and those before it are then asked too.
  */
 final class WorkingSetCopy {
-    /** By then the keys that are in use have prefetched what their briefs left out. */
-    private static final long CATCH_UP_NANOS = Duration.ofMinutes(10).toNanos();
-
     private final TermContext facilities;
     private final PreviousOwners sources;
     private final Ancestry ancestry;
     private final Slice slice;
     private final RangeCache cache;
-    private final long startNanos;
     private final Set<Source> asked = new HashSet<>();
     private final List<Source> owingRest = new ArrayList<>();
     private Predicate<Source> isHere = _ -> false;
@@ -41,7 +36,6 @@ final class WorkingSetCopy {
     private boolean stopped;
     private boolean failed;
     private boolean lacksKeys;
-    private boolean lacksReadAhead;
 
     WorkingSetCopy(TermContext facilities, PreviousOwners sources, Ancestry ancestry, Slice slice, RangeCache cache) {
         this.facilities = facilities;
@@ -49,7 +43,6 @@ final class WorkingSetCopy {
         this.ancestry = ancestry;
         this.slice = slice;
         this.cache = cache;
-        this.startNanos = facilities.ports().loop().nanos();
     }
 
     /** @param isTakenUp whether a source's cache is on this worker, and is taken up in place */
@@ -86,11 +79,6 @@ final class WorkingSetCopy {
         return lacksKeys;
     }
 
-    /** Whether many keys may have only their briefs, and so would all prefetch together. */
-    boolean lacksReadAhead() {
-        return lacksReadAhead && facilities.ports().loop().nanos() - startNanos < CATCH_UP_NANOS;
-    }
-
     private void ask(Source source) {
         if (!asked.add(source)) {
             return;
@@ -117,7 +105,6 @@ final class WorkingSetCopy {
                 nearest.add(source);
             }
         }
-        lacksReadAhead |= !nearest.isEmpty();
         nearest.forEach(this::ask);
     }
 
@@ -138,7 +125,6 @@ final class WorkingSetCopy {
 
     private void onPiece(Source source, Response.WorkingSet piece) {
         piece.packedKeys().forEach(key -> take(source, key));
-        lacksReadAhead |= piece.lacksReadAhead();
         if (pass == Pass.BRIEFS && piece.lacksKeys()) {
             askThoseBefore(source);
         }
@@ -155,7 +141,6 @@ final class WorkingSetCopy {
     private void onFailure() {
         failed |= pass == Pass.BRIEFS;
         lacksKeys |= pass == Pass.BRIEFS;
-        lacksReadAhead = true;
         onSourceDone();
     }
 

@@ -577,8 +577,8 @@ public final class RangeProcessor {
         if (timers != null) {
             timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
         }
-        if (!done.prefetches().isEmpty() && state.mayPrefetch()) {
-            cache.prefetch(key, done.prefetches());
+        if (!done.prefetches().isEmpty()) {
+            state.prefetch(key, done.prefetches());
         }
         return true;
     }

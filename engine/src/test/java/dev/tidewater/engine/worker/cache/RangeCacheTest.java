@@ -161,6 +161,25 @@ class RangeCacheTest {
     }
 
     @Test
+    void aPrefetchForWhichThereIsNoTimeIsMadeLaterAndOnce() {
+        storeEntries(0, 100);
+        call(0, state -> set(state, "x"));
+        boolean[] hasTime = {false};
+        Prefetches prefetches = new Prefetches(cache, () -> hasTime[0]);
+        List<byte[]> names = List.of(entryQuery(0, 50).from());
+        queries.clear();
+
+        prefetches.add(keyOf(0), names);
+        prefetches.add(keyOf(0), names);
+        prefetches.catchUp();
+        assertThat(queries).isEmpty();
+
+        hasTime[0] = true;
+        prefetches.catchUp();
+        assertThat(queries).map(PageQuery::from).containsExactlyElementsOf(names);
+    }
+
+    @Test
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
         List<Page> old = cache.answer(
@@ -309,7 +328,7 @@ class RangeCacheTest {
                 return at;
             });
             assertThat(loads - before).as("misses at %d", at).isEqualTo(at == 0 ? 1 : 0);
-            cache.prefetch(keyOf(0), access.prefetches());
+            new Prefetches(cache, () -> true).add(keyOf(0), access.prefetches());
             while (!answers.isEmpty()) {
                 answers.removeFirst().run();
             }

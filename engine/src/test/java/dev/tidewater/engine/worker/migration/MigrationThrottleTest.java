@@ -114,6 +114,18 @@ class MigrationThrottleTest {
     }
 
     @Test
+    void onAFullCorePrefetchesStopButBriefsAreNotSlowed() {
+        overload(0.3);
+        answerAgainAndAgain(CopyRank.WORKING_SET, () -> movedBytes += PIECE_BYTES);
+        assertThat(megabytesPerSecondOver(5)).isGreaterThan(13);
+        assertThat(pacer.takePrefetchTurn()).isFalse();
+
+        overloaded = false;
+        tickFor(1, 0);
+        assertThat(pacer.takePrefetchTurn()).isTrue();
+    }
+
+    @Test
     void answersGoOutWhileAsksWaitForTheirOwn() {
         for (int piece = 0; piece < 64; piece++) {
             pacer.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> {});

@@ -106,6 +106,19 @@ class SstCopyTest implements Tasks, Network {
     }
 
     @Test
+    void ofAFileThatTheDiskHasInPartOnlyTheRestIsSent() throws IOException {
+        SstFile run = runOfManyKeys();
+        finish(copyOf(new SstView(run, new Slice(0, Keys.HASH_LIMIT / 4 * 3)), 1));
+
+        SstCopy ofTheWhole = copyOf(new SstView(run, Slice.ALL), 1);
+        facilities.shelf().leftovers().add("run");
+        finish(ofTheWhole);
+
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(facilities.tally().movedBytes).isBetween(run.size() / 5, run.size() / 2);
+    }
+
+    @Test
     void theGoodPartOfAnOldFileIsNotOverwrittenFromADamagedStore() throws IOException {
         SstFile run = runOfManyKeys();
         SstView part = new SstView(run, new Slice(0, Keys.HASH_LIMIT / 2));

@@ -1,0 +1,67 @@
+package dev.tidewater.engine.worker.cache;
+
+import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.cell.CellNames;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Loads the pages that a range's keys are about to walk into. Nothing waits for them.
+ *
+ * <p>Keys often step on together, as when a quarter hour begins, and so all ask just when the worker is busiest. What there is no
+ * time for is therefore put off. It is not dropped, since a key may not ask again before it needs the page.
+ */
+public final class Prefetches {
+    private static final int MAX_PUT_OFF = 32_768;
+
+    /** The name is a page's own bound, so asking twice gives the same array. */
+    private record Wish(CachedKey key, byte[] name) {
+        boolean isOpen() {
+            return key.pageCount() > 0 && key.covering(name) == null;
+        }
+    }
+
+    private final RangeCache cache;
+    private final BooleanSupplier takeTurn;
+    private final SequencedSet<Wish> putOff = new LinkedHashSet<>();
+
+    /** @param takeTurn says whether there is time for one more load now, and counts it */
+    public Prefetches(RangeCache cache, BooleanSupplier takeTurn) {
+        this.cache = cache;
+        this.takeTurn = takeTurn;
+    }
+
+    public void add(CachedKey key, List<byte[]> names) {
+        for (byte[] name : names) {
+            Wish wish = new Wish(key, name);
+            if (!settle(wish) && putOff.size() < MAX_PUT_OFF) {
+                putOff.add(wish);
+            }
+        }
+    }
+
+    public void catchUp() {
+        while (!putOff.isEmpty() && settle(putOff.getFirst())) {
+            putOff.removeFirst();
+        }
+    }
+
+    public void clear() {
+        putOff.clear();
+    }
+
+    /** Returns false if it must wait. */
+    private boolean settle(Wish wish) {
+        if (!wish.isOpen()) {
+            return true;
+        }
+        if (!cache.hasRoomForPrefetch() || !takeTurn.getAsBoolean()) {
+            return false;
+        }
+        byte[] name = wish.name();
+        cache.load(wish.key(), new PageQuery(wish.key().bytes(), name, CellNames.after(name), 1, 1), () -> {});
+        return true;
+    }
+}
