@@ -16,6 +16,11 @@ public final class KeyGroups {
         return hash / WIDTH;
     }
 
+    /** The group that a hash is in. */
+    public static Slice sliceOf(int hash) {
+        return new Slice(of(hash) * WIDTH, (of(hash) + 1) * WIDTH);
+    }
+
     public static int nearestBound(int hash) {
         return (hash + WIDTH / 2) / WIDTH * WIDTH;
     }

@@ -108,6 +108,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void runSideBySide(List<Runnable> reads) throws IOException {
+            outer.tasks().runSideBySide(reads);
+        }
+
+        @Override
         public void pause(long nanos) throws IOException {
             outer.tasks().pause(nanos);
         }
@@ -136,6 +141,11 @@ public final class Lifetime {
         @Override
         public void delete(String name) throws IOException {
             outer.disk().delete(name);
+        }
+
+        @Override
+        public Optional<Usage> usage() throws IOException {
+            return outer.disk().usage();
         }
 
         @Override

@@ -43,11 +43,20 @@ public enum Feature {
     /** A schema holds the bytes of its codecs' example values. */
     CODEC_EXAMPLES(1),
 
+    /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
+    SCATTERED_NAMES(1),
+
+    /** A checkpoint lists its layers in a dense form. An older build would skip that, and take the range for empty. */
+    PACKED_LAYERS(1),
+
     /** A job knows when it was created, so that its fencing tokens follow those of earlier jobs. */
     CREATION_TIME(1),
 
     /** A handover names the keys that were changed since earlier owners froze their copies. */
-    WRITTEN_KEYS(1);
+    WRITTEN_KEYS(1),
+
+    /** A heartbeat says what arrives for each range, and what that costs. */
+    DEMAND(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

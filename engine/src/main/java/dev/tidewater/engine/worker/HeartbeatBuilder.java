@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.protocol.Checkup;
+import dev.tidewater.engine.protocol.Demand;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
@@ -12,9 +14,11 @@ import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.commit.TermOutputs;
+import dev.tidewater.engine.worker.lsm.DiskCache;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.TroubleLog;
 import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
 import java.time.Duration;
@@ -112,6 +116,7 @@ final class HeartbeatBuilder {
                 .toList();
         TermOutputs outputs = committer.outputs();
         List<PendingOutputs> pending = outputs.unloggedPending();
+        DiskCache disk = facilities.shelf().cache();
         return new Report(
                 stance.get(),
                 committer.restatement(),
@@ -121,7 +126,9 @@ final class HeartbeatBuilder {
                         .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
-                facilities.tally().toCounters(facilities.memory().usedBytes()),
+                facilities
+                        .tally()
+                        .toCounters(facilities.memory().usedBytes(), disk.capacityBytes(), disk.leftOutBytes()),
                 problems.get(),
                 vitals,
                 workshop.skips().skippedTimers(),
@@ -144,8 +151,16 @@ final class HeartbeatBuilder {
                 ranges.stream().flatMap(RangeTask::unreadTimes).toList(),
                 ranges.stream().flatMap(RangeTask::verdictReports).toList(),
                 pending,
+                demands(),
                 outputs.scatteredTopics(),
                 checkup);
+    }
+
+    private List<Demand> demands() {
+        return ranges.stream()
+                .filter(_ -> facilities.features().has(Feature.DEMAND))
+                .flatMap(range -> range.whileOpen().flatMap(RangeProcessor::demand).stream())
+                .toList();
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,14 +54,14 @@ final class Scrubber {
 
         Turn(SstView layer) {
             this.layer = layer;
-            this.inStore = new SstVerifier(layer, ports.store()::read);
+            this.inStore = new SstVerifier(layer, ports.store()::readInBulk);
             this.onDisk = new SstVerifier(layer, ports.disk()::read);
             this.unread = !isOwn(layer);
             this.dueNanos = unread ? ports.loop().nanos() : nanosAfter(COLLECTIONS_PER_ROUND);
         }
 
         void beginNextRound() {
-            inStore = new SstVerifier(layer, ports.store()::read);
+            inStore = new SstVerifier(layer, ports.store()::readInBulk);
             onDisk = new SstVerifier(layer, ports.disk()::read);
             dueNanos = nanosAfter(COLLECTIONS_PER_ROUND);
         }
@@ -88,8 +89,10 @@ final class Scrubber {
     ScrubStatus status() {
         refresh();
         return new ScrubStatus(
-                turns.values().stream()
-                        .flatMap(turn -> turn.damage.stream())
+                Stream.concat(
+                                turns.values().stream().flatMap(turn -> turn.damage.stream()),
+                                facilities.shelf().downloads().damage())
+                        .distinct()
                         .limit(MOST_REPORTED)
                         .toList(),
                 turns.values().stream().anyMatch(turn -> turn.unread));

@@ -79,10 +79,25 @@ class MovingAgainTest extends StagedJob {
         assertThat(seen).contains(CoverageMark.RANGE_CAME_HOME);
     }
 
+    @Test
+    void workersThatAnOvertakingOrderReleasesStayAWhileForTheNext() {
+        rescale(8);
+        Map<Range, String> grown = owners();
+        bulkIsLost = false;
+        rescale(5);
+        world.timeline().runFor(8 * Timeline.SECONDS);
+
+        assertThat(order(8).missingWorkers()).isZero();
+        assertThat(owners()).isEqualTo(grown);
+        serveEveryKey();
+    }
+
     private boolean passes(Message message) {
         if (message instanceof Message.Call call) {
             fetches += call.request() instanceof Request.Fetch ? 1 : 0;
-            return !bulkIsLost || !(call.request() instanceof Request.ReadWorkingSet);
+            return !bulkIsLost
+                    || !(call.request() instanceof Request.ReadWorkingSet
+                            || call.request() instanceof Request.ReadSpan);
         }
         return true;
     }

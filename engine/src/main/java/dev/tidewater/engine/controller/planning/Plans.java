@@ -44,12 +44,17 @@ final class Plans {
     private boolean hurried = true;
     private boolean introducing;
 
-    Plans(LeaderContext context, HeartbeatTracker roster, ConnectionWarmup introductions, boolean useAllWorkers) {
+    Plans(
+            LeaderContext context,
+            HeartbeatTracker roster,
+            Loads loads,
+            ConnectionWarmup introductions,
+            boolean useAllWorkers) {
         this.context = context;
         this.state = context.state();
         this.candidates = new Candidates(state, roster);
         this.introductions = introductions;
-        this.holdings = new Holdings(state, roster);
+        this.holdings = new Holdings(state, roster, loads);
         this.sharedFailover = new SharedFailover(context, roster, holdings);
         this.proposer = new Proposer(state, roster, candidates, holdings, useAllWorkers, context.job());
         this.lastOrder = state.plan().order();
@@ -170,7 +175,11 @@ final class Plans {
         long nextSizedMillis = isSizedInTheFuture() ? nowMillis : Math.max(nowMillis, sizedMillis + 1);
         ControlEvent.Plan plan = new ControlEvent.Plan(
                 state.plan().number() + 1,
-                change.reason(),
+                state.provenance()
+                        .origin()
+                        .filter(_ -> state.plan().number() == 0)
+                        .map(id -> "restore of savepoint " + id)
+                        .orElse(change.reason()),
                 nowMillis,
                 change.wanted(),
                 change.wanted() == candidates.wanted() ? sizedMillis : nextSizedMillis,
@@ -178,7 +187,7 @@ final class Plans {
         LOG.info(
                 "Plan {} ({}): {} ranges, {}% of the keys and {} move; {} workers",
                 plan.number(),
-                change.reason(),
+                plan.reason(),
                 moves.size(),
                 Math.round(1e4 * holdings.shareMovedBy(moves)) / 100.0,
                 Amounts.bytes(movedBytes),

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -108,7 +109,12 @@ public final class SstFiles {
      * @param nearby whether to give no pages rather than read a block that is neither on the disk nor in the cache
      */
     public List<Page> load(List<SstView> newestFirst, PageQuery query, boolean nearby) throws IOException {
-        return loadFrom(readersOf(layersOf(query, newestFirst), nearby), query);
+        return loadFrom(readersOf(layersOf(query, newestFirst), nearby), query, Optional.empty());
+    }
+
+    /** As {@link #load}, from anywhere. It asks the store for all layers at once, so the wait does not grow with their number. */
+    public List<Page> loadSideBySide(List<SstView> newestFirst, PageQuery query, Tasks tasks) throws IOException {
+        return loadFrom(readersOf(layersOf(query, newestFirst), false), query, Optional.of(tasks));
     }
 
     /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
@@ -126,7 +132,7 @@ public final class SstFiles {
                 }
                 used.add(reader);
             }
-            return loadFrom(used, query);
+            return loadFrom(used, query, Optional.empty());
         }
     }
 
@@ -134,7 +140,8 @@ public final class SstFiles {
         return new LoadBatch();
     }
 
-    private List<Page> loadFrom(List<SstReader> readers, PageQuery query) throws IOException {
+    private List<Page> loadFrom(List<SstReader> readers, PageQuery query, Optional<Tasks> sideBySide)
+            throws IOException {
         try {
             List<Page> pages = new ArrayList<>();
             if (!areLocal(readers)) {
@@ -144,6 +151,9 @@ public final class SstFiles {
                     .filter(page -> query.isAnsweredBy(page.from(), page.until()))
                     .findFirst();
             saved.ifPresent(pages::remove);
+            if (saved.isEmpty() && sideBySide.isPresent()) {
+                LayerPrefetch.run(readers, query, sideBySide.get());
+            }
             pages.addAll(0, saved.isPresent() ? List.of(saved.get()) : readFrom(readers, query, SCAN_PAGE_BYTES));
             return pages;
         } catch (SstReader.NotCached e) {
@@ -248,7 +258,7 @@ public final class SstFiles {
     }
 
     /** How many reads have gone to the store. */
-    long storeReads() {
+    public long storeReads() {
         return copies.storeReads();
     }
 

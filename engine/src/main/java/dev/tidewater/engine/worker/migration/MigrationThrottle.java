@@ -25,7 +25,7 @@ public final class MigrationThrottle {
 
     private static final double SECONDS_IN_FLIGHT = 0.02;
 
-    /** The move's pace must be within reach though sources are busy, and so slow to answer. */
+    /** The move's pace, and that of the briefs, must be within reach though sources are busy, and so slow to answer. */
     private static final double SECONDS_IN_FLIGHT_AT_PACE = 0.06;
 
     private static final int LEAST_PIECES_IN_FLIGHT = 2;
@@ -43,7 +43,7 @@ public final class MigrationThrottle {
         }
     }
 
-    private record Flight(long sinceNanos, int bytes) {}
+    private record Flight(CopyRank rank, long sinceNanos, int bytes) {}
 
     /** Asks a peer for a piece, and runs {@code ended} once, when no answer is on its way any more. */
     interface Ask {
@@ -63,6 +63,7 @@ public final class MigrationThrottle {
     private final Map<Long, Flight> flights = new HashMap<>();
     private LoadWindow window;
     private long nextSerial;
+    private long storeReads;
     private long prefetchTurns;
     private boolean scheduled;
     private long freeAtNanos;
@@ -87,6 +88,12 @@ public final class MigrationThrottle {
     /** Hears how long ago a range's next event was read. */
     public void onEventWaiting(long ageNanos) {
         window.onEventWaiting(ageNanos);
+    }
+
+    /** Hears how many reads have gone to the store so far. */
+    public void onStoreReads(long total) {
+        window.onStoreReads(total - storeReads);
+        storeReads = total;
     }
 
     /** Says that this node exits after so long, whatever it has yet to send. */
@@ -165,7 +172,7 @@ public final class MigrationThrottle {
     void ask(Supplier<CopyRank> rank, int bytes, Ask ask) {
         long serial = nextSerial++;
         enqueue(new Turn(rank.get(), rank, serial, loop.nanos(), bytes, () -> {
-            flights.put(serial, new Flight(loop.nanos(), bytes));
+            flights.put(serial, new Flight(rank.get(), loop.nanos(), bytes));
             ask.send(() -> {
                 flights.remove(serial);
                 scheduleTurn();
@@ -196,17 +203,25 @@ public final class MigrationThrottle {
     }
 
     private PriorityQueue<Turn> nextQueue() {
-        boolean mayAsk = !asks.isEmpty() && hasRoomInFlight();
+        boolean mayAsk = !asks.isEmpty() && mayJoinFlights(asks.element().rank());
         return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
                 ? asks
                 : answers;
     }
 
-    private boolean hasRoomInFlight() {
+    private boolean mayJoinFlights(CopyRank rank) {
+        // A range asks for its briefs one piece after another. A lesser piece that slipped in between would hold up the next.
+        if (rank.compareTo(CopyRank.WORKING_SET) > 0
+                && flights.values().stream().anyMatch(flight -> flight.rank().equals(CopyRank.WORKING_SET))) {
+            return false;
+        }
+        double dueBytesPerSecond = rank.equals(CopyRank.WORKING_SET)
+                ? rate.bytesPerSecondOf(rank)
+                : Math.min(rate.bytesPerSecond(), pace.wanted());
         long bytes = flights.values().stream().mapToLong(Flight::bytes).sum();
         return bytes < (long) LEAST_PIECES_IN_FLIGHT * usualBytes()
                 || bytes < SECONDS_IN_FLIGHT * rate.bytesPerSecond()
-                || bytes < SECONDS_IN_FLIGHT_AT_PACE * Math.min(rate.bytesPerSecond(), pace.wanted());
+                || bytes < SECONDS_IN_FLIGHT_AT_PACE * dueBytesPerSecond;
     }
 
     private void takeTurn() {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.migration;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Grant.Source;
@@ -12,6 +13,7 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstFiles.Extent;
 import dev.tidewater.engine.storage.sst.SstGaps;
+import dev.tidewater.engine.storage.sst.SstVerifier;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.io.IOException;
@@ -43,6 +45,11 @@ final class SstCopy {
 
     /** A request to the store costs about as much as a chunk's bytes do. */
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
+
+    /** From the store, pieces grow with the rate, to 4 MiB by default. A low rate still gets small ones, which come evenly. */
+    private static final int MAX_CHUNKS_PER_REQUEST = 16;
+
+    private static final int REQUESTS_PER_SECOND = 25;
 
     private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
     private static final long AWAITED_NANOS = Duration.ofMillis(250).toNanos();
@@ -82,7 +89,7 @@ final class SstCopy {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
         }
-        while (!stopped && (current.isEmpty() || isAboutToHaveWorkingSet())) {
+        while (!stopped && (hasAskedForAll() || isAboutToHaveWorkingSet())) {
             Optional<SstView> next = missing()
                     .filter(layer ->
                             !facilities.shelf().isBeingDeleted(layer.run().name()))
@@ -90,7 +97,7 @@ final class SstCopy {
                             current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
                     .findFirst()
                     .filter(layer ->
-                            current.isEmpty() || (current.size() < MAX_AWAITED_LAYERS && restore.awaits(layer)));
+                            current.size() < MAX_AWAITED_LAYERS && (hasAskedForAll() || restore.awaits(layer)));
             if (next.isEmpty()) {
                 return;
             }
@@ -125,6 +132,11 @@ final class SstCopy {
         return backoff.problem().map(why -> "cannot copy a run: " + why);
     }
 
+    /** The next layer then begins, so that the link is not idle while its root is on its way. */
+    private boolean hasAskedForAll() {
+        return current.stream().allMatch(copy -> copy.hasAskedForAll);
+    }
+
     private boolean isAwaited() {
         return facilities.ports().loop().nanos() < awaitedUntilNanos;
     }
@@ -141,7 +153,8 @@ final class SstCopy {
     }
 
     private boolean isMissing(SstView layer) {
-        return !facilities.shelf().files().isLocal(layer);
+        return !facilities.shelf().files().isLocal(layer)
+                && !facilities.shelf().cache().isLeftOut(layer);
     }
 
     /** A join makes one layer again of a run that a split had parted, but each old owner has only its own part. */
@@ -173,9 +186,11 @@ final class SstCopy {
         private final Set<Source> lacking = new HashSet<>();
 
         private final Deque<Extent> toCopy = new ArrayDeque<>();
+        private boolean hasReadStore;
         private int inFlight;
         private long copiedBytes;
         private boolean lacksRoot;
+        private boolean hasAskedForAll;
         private boolean ended;
 
         LayerCopy(SstView layer) {
@@ -228,7 +243,7 @@ final class SstCopy {
 
         private <T> void inspect(Tasks.Task<T> task, Consumer<T> then) {
             facilities.ports().tasks().submit(kindOfTask(), task, result -> {
-                if (ended || !isInLineage(layer)) {
+                if (ended || !isWanted()) {
                     end();
                     return;
                 }
@@ -237,6 +252,10 @@ final class SstCopy {
                     case Result.Failed<T> failed -> backoff.retry(failed.detail(), this::fillGaps);
                 }
             });
+        }
+
+        private boolean isWanted() {
+            return isInLineage(layer) && !facilities.shelf().cache().isLeftOut(layer);
         }
 
         private Tasks.Kind kindOfTask() {
@@ -268,7 +287,7 @@ final class SstCopy {
         private void attempt(Extent piece, Sequel sequel) {
             facilities.pacer().ask(this::rank, piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
-                if (ended || !isInLineage(layer)) {
+                if (ended || !isWanted()) {
                     answered.run();
                     end();
                     return;
@@ -325,9 +344,12 @@ final class SstCopy {
         }
 
         private void fromStore(Extent piece, Sequel sequel) {
+            hasReadStore = true;
             facilities.ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
             facilities.tally().twinReads++;
-            write(piece, sequel, () -> facilities.ports().store().read(name, piece.position(), piece.length()), why -> {
+            ObjectStore store = facilities.ports().store();
+            SstVerifier.Copy stored = isLostWorkingSet() ? store::read : store::readInBulk;
+            write(piece, sequel, () -> stored.read(name, piece.position(), piece.length()), why -> {
                 lacking.clear();
                 backoff.retry(why, () -> attempt(piece, sequel));
             });
@@ -354,7 +376,8 @@ final class SstCopy {
         }
 
         private void written(Extent piece, List<Extent> more) {
-            if (ended) {
+            if (ended || facilities.shelf().cache().isLeftOut(layer)) {
+                end();
                 return;
             }
             backoff.succeeded();
@@ -373,17 +396,39 @@ final class SstCopy {
         private void copyMore() {
             int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
-                copy(toCopy.removeFirst(), bytes -> List.of());
+                copy(
+                        holder().isPresent() || isLostWorkingSet() ? toCopy.removeFirst() : nextForStore(),
+                        bytes -> List.of());
             }
             if (inFlight == 0) {
                 finish();
+            } else if (toCopy.isEmpty() && !hasAskedForAll) {
+                hasAskedForAll = true;
+                resume();
             }
+        }
+
+        private Extent nextForStore() {
+            long most = Math.min(
+                    facilities.pacer().recentBytesPerSecond() / REQUESTS_PER_SECOND,
+                    (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
+            Extent piece = toCopy.removeFirst();
+            while (!toCopy.isEmpty()
+                    && toCopy.getFirst().position() == piece.position() + piece.length()
+                    && piece.length() + (long) toCopy.getFirst().length() <= most) {
+                piece = new Extent(
+                        piece.position(), piece.length() + toCopy.removeFirst().length());
+            }
+            return piece;
         }
 
         private void finish() {
             facilities.shelf().files().markLocal(layer);
             copied.removeIf(part -> !isInLineage(part));
             copied.add(layer);
+            if (hasReadStore) {
+                facilities.shelf().downloads().onDownloaded(layer);
+            }
             end();
             restore.startIfReady();
             resume();

@@ -55,6 +55,21 @@ class MigrationThrottleTest {
     }
 
     @Test
+    void missesAtTheStoreLetTheCopyGoOnThoughTheLoopHasNoReserve() {
+        work(0.9, 0, 0);
+        for (int piece = 0; piece < 64; piece++) {
+            pull(1000, 1);
+        }
+        for (long tick = 1; tick <= 40; tick++) {
+            loop.runFor(50 * MILLI);
+            pacer.onStoreReads(20 * tick);
+            pacer.tick(1L << 32, 0);
+        }
+
+        assertThat(movedBytes / 1e6 / 2).isBetween(170.0, 220.0);
+    }
+
+    @Test
     void aLoopThatHasNoReserveStillEndsTheMoveByItsDeadline() {
         long moveBytes = 4L << 30;
         work(0.9, 0, 0);
@@ -123,6 +138,17 @@ class MigrationThrottleTest {
         overloaded = false;
         tickFor(1, 0);
         assertThat(pacer.takePrefetchTurn()).isTrue();
+    }
+
+    @Test
+    void noFileIsAskedForWhileABriefIsOnItsWay() {
+        pacer.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> loop.schedule(80 * MILLI, ended));
+        pacer.ask(() -> rank, PIECE_BYTES, ended -> movedBytes++);
+
+        loop.runFor(75 * MILLI);
+        assertThat(movedBytes).isZero();
+        loop.runFor(10 * MILLI);
+        assertThat(movedBytes).isOne();
     }
 
     @Test

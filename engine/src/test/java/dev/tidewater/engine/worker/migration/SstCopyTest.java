@@ -115,7 +115,7 @@ class SstCopyTest implements Tasks, Network {
         finish(ofTheWhole);
 
         assertThat(lineage.isLocal()).isTrue();
-        assertThat(facilities.tally().movedBytes).isBetween(run.size() / 5, run.size() / 2);
+        assertThat(facilities.tally().movedBytes).isBetween(1L, run.size() / 3);
     }
 
     @Test

@@ -1,9 +1,10 @@
-package dev.tidewater.engine.worker.lsm;
+package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,19 +13,20 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that remembers checksums of what is written to new runs. Between writing and uploading, the disk has the only
  * copy of a run; a bit that flipped there would otherwise become the durable twin. Thread-safe.
  */
-final class DraftDisk implements Disk {
+public final class DraftDisk implements Disk {
     /** Holds an upload back before it takes some more bytes. */
-    interface Pace {
+    public interface Pace {
         void await(int bytes) throws IOException;
     }
 
     private record Piece(long position, int length, long checksum) {}
+
+    private static final int MOST_OPEN_PIECES = 8;
 
     private final Disk disk;
     private final Pace pace;
@@ -33,18 +35,18 @@ final class DraftDisk implements Disk {
     private final Set<String> written = ConcurrentHashMap.newKeySet();
     private final AtomicLong refusals = new AtomicLong();
 
-    DraftDisk(Disk disk, Pace pace) {
+    public DraftDisk(Disk disk, Pace pace) {
         this.pace = pace;
         this.disk = disk;
     }
 
-    Checked track(String name) {
+    public Checked track(String name) {
         Checked file = new Checked();
         drafts.put(name, file);
         return file;
     }
 
-    void untrack(String name) {
+    public void untrack(String name) {
         drafts.remove(name);
     }
 
@@ -69,12 +71,12 @@ final class DraftDisk implements Disk {
     }
 
     /** Whether this term has written to a file, and not deleted it since. */
-    boolean hasWritten(String name) {
+    public boolean hasWritten(String name) {
         return written.contains(name);
     }
 
     /** How many writes have failed, as on a full disk. */
-    long refusals() {
+    public long refusals() {
         return refusals.get();
     }
 
@@ -96,13 +98,14 @@ final class DraftDisk implements Disk {
     }
 
     /** One new run, which reads back only what was written. */
-    final class Checked implements Disk {
+    public final class Checked implements Disk {
         private final TreeMap<Long, Piece> pieces = new TreeMap<>();
         private volatile boolean damaged;
-        private @Nullable Piece current;
-        private byte[] currentBytes = new byte[0];
 
-        boolean isDamaged() {
+        /** Least recently read first. */
+        private final LinkedHashMap<Piece, byte[]> open = new LinkedHashMap<>();
+
+        public boolean isDamaged() {
             return damaged;
         }
 
@@ -134,14 +137,18 @@ final class DraftDisk implements Disk {
             return disk.list();
         }
 
-        /** An upload reads in order, and in far smaller steps than were written. */
+        /** An upload reads each of a few parts in order, and in far smaller steps than were written. The parts share one pace. */
         private synchronized byte[] contentOf(String name, Piece piece) throws IOException {
-            if (!piece.equals(current)) {
+            byte[] bytes = open.get(piece);
+            if (bytes == null) {
                 pace.await(piece.length());
-                currentBytes = verified(name, piece);
-                current = piece;
+                bytes = verified(name, piece);
             }
-            return currentBytes;
+            open.putLast(piece, bytes);
+            if (open.size() > MOST_OPEN_PIECES) {
+                open.pollFirstEntry();
+            }
+            return bytes;
         }
 
         private byte[] verified(String name, Piece piece) throws IOException {
