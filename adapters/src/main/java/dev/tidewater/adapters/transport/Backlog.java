@@ -1,8 +1,8 @@
 package dev.tidewater.adapters.transport;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The messages that one connection has yet to write, within a limit of its own and one for the whole node. */
 final class Backlog {

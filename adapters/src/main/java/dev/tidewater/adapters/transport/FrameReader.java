@@ -1,9 +1,8 @@
 package dev.tidewater.adapters.transport;
 
-import java.util.function.BiConsumer;
-import io.netty.channel.Channel;
 import dev.tidewater.engine.port.Network;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -5,9 +5,9 @@ import dev.tidewater.engine.port.Network;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +40,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
         int port = sockets.listen(listen, () -> new FrameReader(this::inbox, sockets::onGreeted, sockets.refusals()));
         this.address = new Address(NetUtil.toSocketAddressString(advertisedHost, port));
         for (Lane lane : Lane.values()) {
-        var _ = sockets.thread(lane)
-                .scheduleWithFixedDelay(() -> closeUnusedLinks(lane), IDLE_MINUTES, IDLE_MINUTES, TimeUnit.MINUTES);
+            var _ = sockets.thread(lane)
+                    .scheduleWithFixedDelay(() -> closeUnusedLinks(lane), IDLE_MINUTES, IDLE_MINUTES, TimeUnit.MINUTES);
         }
     }
 
@@ -117,7 +117,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
     }
 
     private void closeUnusedLinks(Lane lane) {
-        links.entrySet().removeIf(link -> link.getKey().lane() == lane && link.getValue().closeIfUnused());
+        links.entrySet()
+                .removeIf(
+                        link -> link.getKey().lane() == lane && link.getValue().closeIfUnused());
     }
 
     private void announce(byte[] message) {

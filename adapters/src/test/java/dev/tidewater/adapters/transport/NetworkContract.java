@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.transport;
 
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,6 +20,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -150,7 +150,9 @@ abstract class NetworkContract {
 
         for (Lane lane : List.of(Lane.BULK, Lane.BULK, Lane.URGENT)) {
             sender.network.send(receiver.address(), lane, new byte[1]);
-            await().atMost(Duration.ofSeconds(20)).pollDelay(Duration.ofMillis(300)).until(arrivals::tryAcquire);
+            await().atMost(Duration.ofSeconds(20))
+                    .pollDelay(Duration.ofMillis(300))
+                    .until(arrivals::tryAcquire);
         }
     }
 

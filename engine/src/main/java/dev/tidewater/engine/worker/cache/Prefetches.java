@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.cache;
 
-import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;

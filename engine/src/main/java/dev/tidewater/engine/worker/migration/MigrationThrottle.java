@@ -122,7 +122,8 @@ public final class MigrationThrottle {
             window = new LoadWindow(loop);
         }
         flights.values().removeIf(flight -> loop.nanos() - flight.sinceNanos() > MAX_FLIGHT_NANOS);
-        prefetchTurns = Math.ceilDiv(rate.prefetchesPerSecond() * settings.tickInterval().toNanos(), 1_000_000_000);
+        prefetchTurns = Math.ceilDiv(
+                rate.prefetchesPerSecond() * settings.tickInterval().toNanos(), 1_000_000_000);
         rankAgain();
         giveOverdueAnswers();
         scheduleTurn();
@@ -210,7 +211,8 @@ public final class MigrationThrottle {
     }
 
     private boolean mayJoinFlights(CopyRank rank) {
-        // A range asks for its briefs one piece after another. A lesser piece that slipped in between would hold up the next.
+        // A range asks for its briefs one piece after another. A lesser piece that slipped in between would hold up the
+        // next.
         if (rank.compareTo(CopyRank.WORKING_SET) > 0
                 && flights.values().stream().anyMatch(flight -> flight.rank().equals(CopyRank.WORKING_SET))) {
             return false;
@@ -234,8 +236,8 @@ public final class MigrationThrottle {
     }
 
     private void take(Turn turn) {
-        freeAtNanos =
-                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / rate.bytesPerSecondOf(turn.rank()));
+        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS)
+                + (long) (turn.bytes() * 1e9 / rate.bytesPerSecondOf(turn.rank()));
         window.onTransferred(turn.bytes());
         if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
             window.onCopyAwaited();

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.migration;
 
-import dev.tidewater.engine.worker.cache.Prefetches;
-import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -14,6 +12,8 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.Prefetches;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
@@ -67,7 +67,8 @@ public final class RangeState {
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), this::load);
-        this.prefetches = new Prefetches(cache, () -> local && facilities.pacer().takePrefetchTurn());
+        this.prefetches =
+                new Prefetches(cache, () -> local && facilities.pacer().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
                 facilities.ports(),
                 facilities.settings(),

@@ -24,7 +24,6 @@ final class TransferRate {
      */
     private static final double BYTES_PER_STORE_READ = 512 << 10;
 
-
     private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
     private static final double YIELD = 0.5;
     private static final double HURRY = 1.6;
