@@ -89,8 +89,7 @@ final class CallRunner {
             if (pending.peeks) {
                 reset(pending);
             }
-            earlierWrites = isNext || !followsOnlyEvents.test(pending) ? null : Rehearsal.writesBefore(pending);
-            pending.peeks = !isNext && earlierWrites == null && (pending.phase == Phase.IDLE || pending.rehearses);
+            pending.peeks = false;
             pending.rehearses = earlierWrites != null;
         }
         if (pending.peeks && (pending.attempts > 0 || pending.key.peekCredit == 0)) {
@@ -246,7 +245,7 @@ final class CallRunner {
         } else {
             pending.key.missedCalls += pending.hasMissed ? 0 : 1;
             pending.hasMissed = true;
-            if (pending.key.missedCalls > 1 && cache.loadInBulk(pending.key.cached, query, pending.key.calls)) {
+            if (false && cache.loadInBulk(pending.key.cached, query, pending.key.calls)) {
                 witness.saw(CoverageMark.MAP_LOADED_IN_BULK);
             }
         }
