@@ -89,7 +89,8 @@ final class CallRunner {
             if (pending.peeks) {
                 reset(pending);
             }
-            pending.peeks = false;
+            earlierWrites = isNext || !followsOnlyEvents.test(pending) ? null : Rehearsal.writesBefore(pending);
+            pending.peeks = !isNext && earlierWrites == null && (pending.phase == Phase.IDLE || pending.rehearses);
             pending.rehearses = earlierWrites != null;
         }
         if (pending.peeks && (pending.attempts > 0 || pending.key.peekCredit == 0)) {
@@ -245,7 +246,7 @@ final class CallRunner {
         } else {
             pending.key.missedCalls += pending.hasMissed ? 0 : 1;
             pending.hasMissed = true;
-            if (false && cache.loadInBulk(pending.key.cached, query, pending.key.calls)) {
+            if (pending.key.missedCalls > 1 && cache.loadInBulk(pending.key.cached, query, pending.key.calls)) {
                 witness.saw(CoverageMark.MAP_LOADED_IN_BULK);
             }
         }
