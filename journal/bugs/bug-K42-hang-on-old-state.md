@@ -14,7 +14,7 @@ A call is shown no state until nothing else can run on its key before its turn, 
 If that misses, the page is loaded, and the call is not resumed. So whatever makes a call hang or end its process ahead of its turn would do so in its turn too, and a hang still costs one restart.
 
 It costs some prefetching. A key's first pending event runs ahead in full, as before. Its later events, and timers that are not yet sure to be next, load only what their first read needs. A busy key whose events read a value and then
-scattered entries of a cold map therefore fetches those one event after another. A meter's events read neighbouring slots, which one miss brings together.
+scattered entries of a cold map therefore fetches those one event after another. That stalled moves, and [rehearsals](../decisions/bursts-over-cold-state.md) have since mended it, still without showing a call old state.
 
 Two things are as they were, by design. A call that really hangs stops its worker's other ranges for `call-timeout`, since a worker has one thread for its job's code and cannot tell a hang from a slow call any sooner.
 And a timer that an earlier call then cancels may have been started, up to its first read.

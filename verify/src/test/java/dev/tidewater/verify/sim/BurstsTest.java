@@ -35,6 +35,19 @@ class BurstsTest extends StagedMaps {
     }
 
     @Test
+    void aLongBurstBringsEvenALargeMap() {
+        startWithColdMaps(1, 250_000);
+        moveToAnotherWorker();
+
+        for (long event = 0; event < 1_000; event++) {
+            send(0, event * 77_777 % 250_000, 1);
+        }
+
+        assertThat(millisUntilAnswered()).isLessThan(30 * ROUND_TRIP_MILLIS);
+        assertThat(pageSenders).isNotEmpty();
+    }
+
+    @Test
     void aBacklogOfEventsThatReadAtOnePlaceBringsNoWholeMap() {
         startWithColdMaps(60, 3_000);
         moveToAnotherWorker();

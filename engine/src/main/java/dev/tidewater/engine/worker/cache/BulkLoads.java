@@ -4,7 +4,9 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +48,13 @@ final class BulkLoads {
             creditBytes += CREDIT_PER_REFUSAL;
             return false;
         }
-        PageQuery query = firstGap(key, missed.from(), Math.min(calls * BYTES_PER_CALL, MAX_LOAD_BYTES));
+        OfKey pages = key.bulk == null ? new OfKey(key) : key.bulk;
+        key.bulk = pages;
+        PageQuery query =
+                pages.nextGap(missed.from(), Math.min((long) calls * BYTES_PER_CALL, memory.maxBulkBytes / 2));
         if (query == null) {
             return false;
         }
-        OfKey pages = key.bulk == null ? new OfKey(key) : key.bulk;
-        key.bulk = pages;
         pages.isLoading = true;
         memory.bulkRoomBytes -= query.wantedBytes();
         cache.load(key, query, false, loaded -> {
@@ -61,23 +64,8 @@ final class BulkLoads {
         return true;
     }
 
-    /** Asks for what memory lacks of a map's first so many bytes. */
-    private @Nullable PageQuery firstGap(CachedKey key, byte[] name, int bytes) {
-        byte[] until = CellNames.endOfState(name);
-        // The state's very first name is that of a value, which its key may hold in a newer form than any page.
-        byte[] from = CellNames.after(Arrays.copyOf(name, until.length));
-        long left = bytes;
-        while (left > 0 && memory.bulkRoomBytes > 0 && CellNames.compare(from, until) < 0) {
-            CachedPage cached = key.covering(from);
-            CachedPage page = cached != null || key.bulk == null ? cached : key.bulk.covering(from);
-            if (page == null) {
-                return new PageQuery(key.key, from, until, (int) Math.min(left, memory.maxBulkBytes));
-            }
-            left -= page.footprint();
-            from = page.until;
-        }
-        return null;
-    }
+    /** How far a map has been brought or found in the cache, from its start. */
+    private record Progress(byte[] name, long bytes) {}
 
     /**
      * One key's pages. They are right for every name that the cache lacks, since a write always leaves a page there. So they must be
@@ -86,6 +74,7 @@ final class BulkLoads {
     final class OfKey {
         private final CachedKey key;
         private final List<LoadedPages> loads = new ArrayList<>(1);
+        private final Map<String, Progress> progressByState = new HashMap<>(2);
         private @Nullable CachedPage lastRead;
         private long bytes;
         private boolean isLoading;
@@ -117,6 +106,26 @@ final class BulkLoads {
         void drop() {
             memory.bulkRoomBytes += bytes;
             key.bulk = null;
+        }
+
+        /** Asks for the next of what memory lacks in the first so many bytes of a name's map. */
+        private @Nullable PageQuery nextGap(byte[] name, long maxBytes) {
+            String state = CellNames.stateOf(name, name.length);
+            byte[] until = CellNames.endOfState(name);
+            // The state's very first name is that of a value, which its key may hold in a newer form than any page.
+            Progress done = progressByState.getOrDefault(
+                    state, new Progress(CellNames.after(Arrays.copyOf(name, until.length)), 0));
+            while (done.bytes() < maxBytes && memory.bulkRoomBytes > 0 && CellNames.compare(done.name(), until) < 0) {
+                CachedPage cached = key.covering(done.name());
+                CachedPage page = cached != null ? cached : covering(done.name());
+                if (page == null) {
+                    return new PageQuery(
+                            key.key, done.name(), until, (int) Math.min(maxBytes - done.bytes(), MAX_LOAD_BYTES));
+                }
+                done = new Progress(page.until, done.bytes() + page.footprint());
+                progressByState.put(state, done);
+            }
+            return null;
         }
 
         private void add(LoadedPages loaded) {

@@ -43,6 +43,7 @@ public final class RangeState {
     private final OpenFetches openFetches = new OpenFetches();
     private @Nullable SpanCopy spanCopy;
     private List<Runnable> parkedLoads = new ArrayList<>();
+    private @Nullable Boolean awaitsWorkingSet;
 
     /** Whether the disk had all its runs at the last tick. Unlike {@link #landed}, a damaged file can take this back. */
     private boolean local;
@@ -247,6 +248,7 @@ public final class RangeState {
     }
 
     private void retryLoads() {
+        awaitsWorkingSet = null;
         firstTouch.retry();
         List<Runnable> parked = parkedLoads;
         parkedLoads = new ArrayList<>();
@@ -286,11 +288,19 @@ public final class RangeState {
             PageQuery query, boolean first, BooleanSupplier isWanted, Consumer<List<Page>> then, Runnable again) {
         if (closed) {
             return;
-        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && isAboutToHaveWorkingSet())) {
+        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && loadsAwaitWorkingSet())) {
             readRuns(query, first, isWanted, then, again);
         } else {
             parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
         }
+    }
+
+    /** It is dear to work out for each load, so one answer serves until the parked loads are next tried. */
+    private boolean loadsAwaitWorkingSet() {
+        if (awaitsWorkingSet == null) {
+            awaitsWorkingSet = isAboutToHaveWorkingSet();
+        }
+        return awaitsWorkingSet;
     }
 
     private boolean isAboutToHaveWorkingSet() {
