@@ -10,6 +10,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The current ranges with their load and size: as reported, or else as last known or as inherited. */
 final class Holdings {
@@ -61,6 +63,13 @@ final class Holdings {
         return (long) ((double) bytesOf(tenure) * whole.intersect(slice).width() / whole.width());
     }
 
+    /** Zero if it has not said. */
+    long diskCapacityOf(Term worker) {
+        return roster.reportOf(worker)
+                .map(report -> report.counters().diskCapacityBytes())
+                .orElse(0L);
+    }
+
     /** Of all keys. Unlike bytes, which rise and fall with snapshots and merges, this can be held against the minimum. */
     double shareMovedBy(List<ControlEvent.Move> moves) {
         long hashes = moves.stream()
@@ -93,21 +102,23 @@ final class Holdings {
 
     private List<Holding> current(Function<Range, Optional<RangeLoad>> loadOf) {
         knownBytes.keySet().removeIf(epoch -> !state.isCurrent(epoch));
+        Leftovers leftovers = new Leftovers(state, roster);
         return state.tenures().stream()
                 .filter(EpochState::isCurrent)
-                .map(tenure -> holdingOf(tenure, loadOf.apply(tenure.range())))
+                .map(tenure -> holdingOf(tenure, loadOf.apply(tenure.range()), leftovers))
                 .sorted(Comparator.comparing(Holding::range))
                 .toList();
     }
 
-    private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load) {
+    private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load, Leftovers leftovers) {
         return new Holding(
                 tenure.range(),
                 Optional.of(tenure.owner()).filter(roster::isAlive),
                 load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
                 load.map(known -> hotKeysOf(tenure.range().partition(), known)).orElse(List.of()),
                 bytesOf(tenure),
-                copies.of(tenure));
+                Stream.concat(leftovers.copiesOf(tenure).stream(), copies.of(tenure).stream())
+                        .toList());
     }
 
     private List<Holding.HotKey> hotKeysOf(int partition, RangeLoad load) {
