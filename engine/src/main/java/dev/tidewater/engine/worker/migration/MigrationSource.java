@@ -63,15 +63,9 @@ public final class MigrationSource {
                                 fetch.touches(),
                                 state.openFetches().add(reply)));
             case Request.ReadSpan read ->
-                pacer.answer(
-                        CopyRank.SPANS,
-                        MigrationThrottle.UNKNOWN_BYTES,
-                        () -> givePiece(read.span().epoch(), reply, state -> sections(state, read)));
+                givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> sections(state, read));
             case Request.ReadWorkingSet read ->
-                pacer.answer(
-                        partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
-                        MigrationThrottle.UNKNOWN_BYTES,
-                        () -> givePiece(read.epoch(), reply, state -> workingSet(state, read)));
+                givePiece(partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET, read.epoch(), reply, state -> workingSet(state, read));
             case Request.ReadRun read
             when !canGive(read) ->
                 reply.accept(
@@ -81,8 +75,10 @@ public final class MigrationSource {
         }
     }
 
-    private void givePiece(Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
-        with(epoch, reply, state -> reply.andThen(facilities.pacer()::chargeFor).accept(piece.apply(state)));
+    private void givePiece(CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
+        MigrationThrottle pacer = facilities.pacer();
+        Consumer<Response> charged = reply.andThen(given -> pacer.chargeFor(rank, given));
+        pacer.answer(rank, MigrationThrottle.UNKNOWN_BYTES, () -> with(epoch, reply, state -> charged.accept(piece.apply(state))));
     }
 
     private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {
@@ -156,8 +152,7 @@ public final class MigrationSource {
                         _ -> WORKING_SET_BYTES_PER_KEY,
                         partOf(read),
                         keys);
-        WorkingSetCopy own = state.workingSet();
-        return new Response.WorkingSet(keys, next, own.lacksKeys(), !state.hasLanded());
+        return new Response.WorkingSet(keys, next, state.workingSet().lacksKeys());
     }
 
     private static WorkingSetPart partOf(Request.ReadWorkingSet read) {

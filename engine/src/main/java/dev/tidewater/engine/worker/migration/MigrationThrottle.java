@@ -32,7 +32,7 @@ public final class MigrationThrottle {
 
     private static final double SECONDS_IN_FLIGHT = 0.02;
 
-    /** The move's pace must be within reach though sources are busy, and so slow to answer. */
+    /** The move's pace, and that of the briefs, must be within reach though sources are busy, and so slow to answer. */
     private static final double SECONDS_IN_FLIGHT_AT_PACE = 0.06;
 
     private static final int LEAST_PIECES_IN_FLIGHT = 2;
@@ -50,7 +50,7 @@ public final class MigrationThrottle {
         }
     }
 
-    private record Flight(long sinceNanos, int bytes) {}
+    private record Flight(CopyRank rank, long sinceNanos, int bytes) {}
 
     /** Asks a peer for a piece, and runs {@code ended} once, when no answer is on its way any more. */
     interface Ask {
@@ -71,6 +71,7 @@ public final class MigrationThrottle {
     private LoadWindow window;
     private long nextSerial;
     private long storeReads;
+    private long prefetchTurns;
     private boolean scheduled;
     private long freeAtNanos;
     private long hurryUntilNanos;
@@ -107,7 +108,7 @@ public final class MigrationThrottle {
         leavesAtNanos = Optional.of(loop.nanos() + patience.toNanos());
     }
 
-    /** Whether a move's first seconds leave no time for work that can wait, such as merges and prefetches. */
+    /** Whether a move's first seconds leave no time for work that can wait, such as merges. */
     public boolean isPressed() {
         return pace.isInGrace(loop.nanos()) && !rate.hasTimeToSpare();
     }
@@ -128,6 +129,8 @@ public final class MigrationThrottle {
             window = new LoadWindow(loop);
         }
         flights.values().removeIf(flight -> loop.nanos() - flight.sinceNanos() > MAX_FLIGHT_NANOS);
+        prefetchTurns = Math.ceilDiv(
+                rate.prefetchesPerSecond() * settings.tickInterval().toNanos(), 1_000_000_000);
         rankAgain();
         giveOverdueAnswers();
         scheduleTurn();
@@ -137,8 +140,8 @@ public final class MigrationThrottle {
         return recentBytesPerSecond;
     }
 
-    boolean hasReserve() {
-        return rate.hasReserve();
+    boolean takePrefetchTurn() {
+        return prefetchTurns-- > 0;
     }
 
     private int usualBytes() {
@@ -176,7 +179,7 @@ public final class MigrationThrottle {
     void ask(Supplier<CopyRank> rank, int bytes, Ask ask) {
         long serial = nextSerial++;
         enqueue(new Turn(rank.get(), rank, serial, loop.nanos(), bytes, () -> {
-            flights.put(serial, new Flight(loop.nanos(), bytes == UNKNOWN_BYTES ? usualBytes() : bytes));
+            flights.put(serial, new Flight(rank.get(), loop.nanos(), bytes == UNKNOWN_BYTES ? usualBytes() : bytes));
             ask.send(() -> {
                 flights.remove(serial);
                 scheduleTurn();
@@ -185,9 +188,8 @@ public final class MigrationThrottle {
         scheduleTurn();
     }
 
-    void chargeFor(Response piece) {
-        charge(
-                switch (piece) {
+    void chargeFor(CopyRank rank, Response piece) {
+        charge(rank, switch (piece) {
                     case Response.Sections span ->
                         span.sections().stream()
                                 .mapToInt(section -> section.length)
@@ -224,17 +226,26 @@ public final class MigrationThrottle {
     }
 
     private PriorityQueue<Turn> nextQueue() {
-        boolean mayAsk = !asks.isEmpty() && hasRoomInFlight();
+        boolean mayAsk = !asks.isEmpty() && mayJoinFlights(asks.element().rank());
         return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
                 ? asks
                 : answers;
     }
 
-    private boolean hasRoomInFlight() {
+    private boolean mayJoinFlights(CopyRank rank) {
+        // A range asks for its briefs one piece after another. A lesser piece that slipped in between would hold up the
+        // next.
+        if (rank.compareTo(CopyRank.WORKING_SET) > 0
+                && flights.values().stream().anyMatch(flight -> flight.rank().equals(CopyRank.WORKING_SET))) {
+            return false;
+        }
+        double dueBytesPerSecond = rank.equals(CopyRank.WORKING_SET)
+                ? rate.bytesPerSecondOf(rank)
+                : Math.min(rate.bytesPerSecond(), pace.wanted());
         long bytes = flights.values().stream().mapToLong(Flight::bytes).sum();
         return bytes < (long) LEAST_PIECES_IN_FLIGHT * usualBytes()
                 || bytes < SECONDS_IN_FLIGHT * rate.bytesPerSecond()
-                || bytes < SECONDS_IN_FLIGHT_AT_PACE * Math.min(rate.bytesPerSecond(), pace.wanted());
+                || bytes < SECONDS_IN_FLIGHT_AT_PACE * dueBytesPerSecond;
     }
 
     private void takeTurn() {
@@ -247,15 +258,15 @@ public final class MigrationThrottle {
     }
 
     private void take(Turn turn) {
-        charge(turn.bytes());
+        charge(turn.rank(), turn.bytes());
         if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
             window.onCopyAwaited();
         }
         turn.action().run();
     }
 
-    private void charge(int bytes) {
-        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecond());
+    private void charge(CopyRank rank, int bytes) {
+        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecondOf(rank));
         window.onTransferred(bytes);
     }
 

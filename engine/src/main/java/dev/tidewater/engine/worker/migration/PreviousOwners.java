@@ -165,7 +165,7 @@ final class PreviousOwners {
     <T extends Response> void askPaced(
             CopyRank rank, Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
         MigrationThrottle pacer = facilities.pacer();
-        Consumer<Optional<T>> charge = piece -> piece.ifPresent(pacer::chargeFor);
+        Consumer<Optional<T>> charge = piece -> piece.ifPresent(it -> pacer.chargeFor(rank, it));
         pacer.ask(
                 () -> rank,
                 MigrationThrottle.UNKNOWN_BYTES,

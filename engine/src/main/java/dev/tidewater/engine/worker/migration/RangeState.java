@@ -12,6 +12,8 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.Prefetches;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
@@ -31,6 +33,7 @@ public final class RangeState {
     private final TermContext facilities;
     private final RangeManifest lineage;
     private final RangeCache cache;
+    private final Prefetches prefetches;
     private final LsmMaintenance upkeep;
     private final Ancestry ancestry;
     private final Homecoming homecoming;
@@ -43,6 +46,7 @@ public final class RangeState {
     private final OpenFetches openFetches = new OpenFetches();
     private @Nullable SpanCopy spanCopy;
     private List<Runnable> parkedLoads = new ArrayList<>();
+    private @Nullable Boolean awaitsWorkingSet;
 
     /** Whether the disk had all its runs at the last tick. Unlike {@link #landed}, a damaged file can take this back. */
     private boolean local;
@@ -64,6 +68,8 @@ public final class RangeState {
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), this::load);
+        this.prefetches =
+                new Prefetches(cache, () -> local && facilities.pacer().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
                 facilities.ports(),
                 facilities.settings(),
@@ -143,10 +149,11 @@ public final class RangeState {
         return local || sources.predecessors().findAny().isPresent();
     }
 
-    /** Only from its own disk, and not while a move needs the time. A key asks again at each of its next calls. */
-    public boolean mayPrefetch() {
-        MigrationThrottle pacer = facilities.pacer();
-        return local && workingSet.isDone() && (workingSet.lacksReadAhead() ? pacer.hasReserve() : !pacer.isPressed());
+    /** Says where a key is about to walk. While the working set is on its way, that brings those pages more cheaply. */
+    public void prefetch(CachedKey key, List<byte[]> names) {
+        if (workingSet.isDone()) {
+            prefetches.add(key, names);
+        }
     }
 
     public boolean mustSaveInheritanceFirst() {
@@ -209,6 +216,7 @@ public final class RangeState {
                 upkeep.dropWorkingSets();
             }
             runs.resume();
+            prefetches.catchUp();
             if (!facilities.pacer().isPressed()) {
                 upkeep.mergeIfDue();
             }
@@ -219,6 +227,7 @@ public final class RangeState {
     public void freeze() {
         frozen = true;
         upkeep.freeze();
+        prefetches.clear();
         workingSet.stop();
         restore.stop();
         runs.stop();
@@ -247,6 +256,7 @@ public final class RangeState {
     }
 
     private void retryLoads() {
+        awaitsWorkingSet = null;
         firstTouch.retry();
         List<Runnable> parked = parkedLoads;
         parkedLoads = new ArrayList<>();
@@ -286,11 +296,19 @@ public final class RangeState {
             PageQuery query, boolean first, BooleanSupplier isWanted, Consumer<List<Page>> then, Runnable again) {
         if (closed) {
             return;
-        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && isAboutToHaveWorkingSet())) {
+        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && loadsAwaitWorkingSet())) {
             readRuns(query, first, isWanted, then, again);
         } else {
             parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
         }
+    }
+
+    /** It is dear to work out for each load, so one answer serves until the parked loads are next tried. */
+    private boolean loadsAwaitWorkingSet() {
+        if (awaitsWorkingSet == null) {
+            awaitsWorkingSet = isAboutToHaveWorkingSet();
+        }
+        return awaitsWorkingSet;
     }
 
     private boolean isAboutToHaveWorkingSet() {
