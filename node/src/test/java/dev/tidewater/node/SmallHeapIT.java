@@ -71,7 +71,9 @@ class SmallHeapIT {
                         && !kafka.read("rejects").isEmpty();
             });
 
-            assertThat(status.problems()).isEmpty();
+            // The backlog's events have waited for longer than the latency objective, and status may still say so.
+            assertThat(status.problems()).allMatch(problem -> problem.startsWith("w1 is behind: events of"));
+            cluster.awaitStatus(now -> now.problems().isEmpty());
             List<ConsumerRecord<byte[], byte[]>> rejects = kafka.read("rejects");
             assertThat(rejects).hasSize(1);
             assertThat(Arrays.stream(rejects.getFirst().headers().toArray())

@@ -65,7 +65,11 @@ public final class MigrationSource {
             case Request.ReadSpan read ->
                 givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> sections(state, read));
             case Request.ReadWorkingSet read ->
-                givePiece(partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET, read.epoch(), reply, state -> workingSet(state, read));
+                givePiece(
+                        partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
+                        read.epoch(),
+                        reply,
+                        state -> workingSet(state, read));
             case Request.ReadRun read
             when !canGive(read) ->
                 reply.accept(
@@ -78,7 +82,10 @@ public final class MigrationSource {
     private void givePiece(CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
         MigrationThrottle pacer = facilities.pacer();
         Consumer<Response> charged = reply.andThen(given -> pacer.chargeFor(rank, given));
-        pacer.answer(rank, MigrationThrottle.UNKNOWN_BYTES, () -> with(epoch, reply, state -> charged.accept(piece.apply(state))));
+        pacer.answer(
+                rank,
+                MigrationThrottle.UNKNOWN_BYTES,
+                () -> with(epoch, reply, state -> charged.accept(piece.apply(state))));
     }
 
     private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {

@@ -189,7 +189,9 @@ public final class MigrationThrottle {
     }
 
     void chargeFor(CopyRank rank, Response piece) {
-        charge(rank, switch (piece) {
+        charge(
+                rank,
+                switch (piece) {
                     case Response.Sections span ->
                         span.sections().stream()
                                 .mapToInt(section -> section.length)
@@ -266,7 +268,8 @@ public final class MigrationThrottle {
     }
 
     private void charge(CopyRank rank, int bytes) {
-        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecondOf(rank));
+        freeAtNanos =
+                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecondOf(rank));
         window.onTransferred(bytes);
     }
 
