@@ -56,7 +56,8 @@ final class Cluster {
             Settings.DEFAULTS.collectionInterval(),
             Settings.DEFAULTS.callTimeout(),
             /* latencyObjective= */ Duration.ofDays(1),
-            /* slowWorkersPercent= */ 0);
+            /* slowWorkersPercent= */ 0,
+            Settings.DEFAULTS.storeOutageBytes());
 
     /** No port takes any time, so after this long without progress there is none to come, and the status is up to date. */
     private static final long QUIET_NANOS =

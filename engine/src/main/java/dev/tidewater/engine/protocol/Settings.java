@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param callTimeout how long one call of the job's code may keep the engine's thread, before it counts as hung
  * @param latencyObjective the job is unhealthy while an event has waited for longer than this
  * @param slowWorkersPercent the share of the fleet, and at least one worker, that may be kept from work for being slow; 0 for none
+ * @param storeOutageBytes how much a worker may change while the store is away. The journal keeps all of it until the store is back
  */
 public record Settings(
         Duration commitInterval,
@@ -35,7 +36,8 @@ public record Settings(
         Duration collectionInterval,
         Duration callTimeout,
         Duration latencyObjective,
-        int slowWorkersPercent) {
+        int slowWorkersPercent,
+        long storeOutageBytes) {
 
     /** What one event may write and emit, with its key. The event that fills a commit can add this much to it. */
     public static final int MOST_EVENT_BYTES = 8 << 20;
@@ -97,7 +99,8 @@ public record Settings(
                 collectionInterval,
                 callTimeout,
                 Duration.ofSeconds(5),
-                5);
+                5,
+                2L << 30);
     }
 
     /** A worker's memory for all the input that it has asked for and not yet processed. */

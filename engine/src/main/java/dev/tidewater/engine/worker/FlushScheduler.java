@@ -22,10 +22,12 @@ final class FlushScheduler {
 
     private final TermContext facilities;
     private final Collection<RangeTask> ranges;
+    private final StoreBacklog backlog;
     private long recentBytes;
     private long journalBytesAtLastStart;
 
-    FlushScheduler(TermContext facilities, Collection<RangeTask> ranges) {
+    FlushScheduler(TermContext facilities, Collection<RangeTask> ranges, StoreBacklog backlog) {
+        this.backlog = backlog;
         this.facilities = facilities;
         this.ranges = ranges;
     }
@@ -36,8 +38,12 @@ final class FlushScheduler {
                 .map(RangeProcessor::state)
                 .sorted(Comparator.comparingLong(state -> state.upkeep().oldestChangeNanos()))
                 .toList();
+        backlog.park(open);
         recentBytes =
                 open.stream().mapToLong(state -> state.lineage().recentBytes()).sum();
+        if (recentBytes > facilities.settings().snapshotJournalBytes()) {
+            backlog.spillOne(open, countedCommit);
+        }
         int mostLayers = open.stream()
                 .flatMap(state -> Stream.of(ColumnFamily.values()).map(state.lineage()::depth))
                 .mapToInt(Integer::intValue)
@@ -49,6 +55,11 @@ final class FlushScheduler {
                 .mapToInt(state -> state.upkeep().runningSnapshots())
                 .sum();
         int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? Integer.MAX_VALUE : MOST_AT_ONCE;
+        for (RangeState state : open) {
+            if (running < mostAtOnce && state.upkeep().flushParked(facilities.replay()::read, urgent)) {
+                running++;
+            }
+        }
         for (RangeState state : open) {
             boolean early = urgent || (running == 0 && turnIsDue(open));
             if (running < mostAtOnce && state.upkeep().snapshotIfDue(countedCommit, early, urgent)) {
@@ -68,13 +79,13 @@ final class FlushScheduler {
     }
 
     /** A full cache need not wait for the store, as long as the journal's own limit has not been reached. */
-    private static void spill(List<RangeState> open, long countedCommit) {
+    private void spill(List<RangeState> open, long countedCommit) {
         int running =
                 open.stream().mapToInt(state -> state.upkeep().runningSpills()).sum();
         for (RangeState state : open) {
             if (running < MOST_SPILLS_AT_ONCE) {
                 running -= state.upkeep().runningSpills();
-                state.upkeep().spill(countedCommit);
+                state.upkeep().spill(countedCommit, backlog.takesMore());
                 running += state.upkeep().runningSpills();
             }
         }

@@ -176,7 +176,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
-        this.snapshots = new FlushScheduler(facilities, ranges.values());
+        StoreBacklog backlog = new StoreBacklog(facilities, guard::isTroubled);
+        this.snapshots = new FlushScheduler(facilities, ranges.values(), backlog);
         WorkingSetSaver workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
         this.departures = new MigrationSource(facilities, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(facilities, layout);
@@ -201,7 +202,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         parts.reporting(
                 () -> workshop.services().problem(facilities.admission().info().id()).stream()
                         .toList());
-        parts.onTick(this::tickRanges);
+        parts.onTick(this::tickRanges).reporting(backlog::problems);
         parts.onTick(committer.outputs()::tick);
         parts.onTick(inputs::watchEnds);
         parts.onTick(inputs.placements()::tick).reporting(inputs.placements()::problems);

@@ -24,6 +24,25 @@ final class Sizes {
                 usual.callTimeout());
     }
 
+    static Settings withOutageBytes(Settings base, long storeOutageBytes) {
+        return new Settings(
+                base.commitInterval(),
+                base.commitBytes(),
+                base.cacheBytes(),
+                base.snapshotJournalBytes(),
+                base.snapshotAge(),
+                base.blockBytes(),
+                base.transferChunkBytes(),
+                base.transferBytesPerSecond(),
+                base.moveDeadline(),
+                base.failureTimeout(),
+                base.collectionInterval(),
+                base.callTimeout(),
+                base.latencyObjective(),
+                base.slowWorkersPercent(),
+                storeOutageBytes);
+    }
+
     static Settings transferring(long bytesPerSecond) {
         Settings usual = Settings.DEFAULTS;
         return new Settings(

@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import java.time.Duration;
 import java.util.HashMap;
@@ -265,6 +266,13 @@ public final class HeartbeatTracker {
     /** One that has not reported yet is taken to be staying. */
     public Readiness stanceOf(Term term) {
         return reportOf(term).map(Report::stance).orElse(Readiness.WARM);
+    }
+
+    /** Whether the store lacks so many of its changes that a new owner of its ranges would stand still until it had saved them. */
+    public boolean hasStoreBacklog(Term term) {
+        return reportOf(term).stream()
+                .flatMap(report -> report.problems().stream())
+                .anyMatch(problem -> problem.is(StoreProblem.STORE_BACKLOG));
     }
 
     public boolean hasWrongStore(Term term) {

@@ -104,7 +104,10 @@ final class SlowWorkers {
         presence.checkup = Optional.of(checkup).filter(_ -> !report.throttled());
         presence.strikes = Math.clamp(presence.strikes + (fails ? 1L : -1L), 0, STRIKES_THAT_LAST);
         // Asked from the first strike on, since the answer takes a request to the store.
-        boolean canFailOver = fails && storeIsSound.getAsBoolean() && !report.outputRefused();
+        boolean canFailOver = fails
+                && storeIsSound.getAsBoolean()
+                && !report.outputRefused()
+                && !roster.hasStoreBacklog(member.term());
         Optional<Ailment> ailment = fails && presence.strikes >= STRIKES_TO_ACT && (presence.onProbation || hasRoom())
                 ? comparison.ailmentOf(checkup, isMoving(member), peersOf(member))
                 : Optional.empty();

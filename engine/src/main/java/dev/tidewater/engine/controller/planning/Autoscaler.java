@@ -196,6 +196,7 @@ final class Autoscaler {
     /** Before a job can inherit outputs, a range whose release waits behind a stuck one stands still, though it had been getting on. */
     private boolean wouldMovesStall() {
         return areMost(this::cannotCommit)
+                || candidates.active().stream().anyMatch(roster::hasStoreBacklog)
                 || (!state.layout().has(Feature.INHERITED_OUTPUTS)
                         && candidates.active().stream().anyMatch(this::waitsForKafka));
     }

@@ -4,6 +4,7 @@ package dev.tidewater.engine.protocol.problem;
 public enum StoreProblem implements ProblemCode {
     SAVEPOINT_LOST,
     STATE_UNAVAILABLE,
+    STORE_BACKLOG,
     STORE_DISPUTED,
     STORE_FILE_DAMAGED,
     STORE_FILE_LOST,

@@ -117,6 +117,11 @@ public final class StoreGuard {
                         || (delay.isPresent() && isProbeOverdue(ports.loop().nanos())));
     }
 
+    /** Whether the store fails, hangs or is slow. */
+    public boolean isTroubled() {
+        return store.mismatch().isEmpty() && (failure.isPresent() || delay.isPresent());
+    }
+
     /** Whether the store has answered within the last failure timeout. It is probed more often for as long as this is asked. */
     public boolean answersNow() {
         long now = ports.loop().nanos();

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.util.ArrayDeque;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,9 @@ public final class LsmMaintenance {
 
     private static final int MOST_FLUSHES = 4;
 
+    /** Every restatement lists them. */
+    private static final int MAX_PARKED_SPANS = 256;
+
     private final Ports ports;
     private final Settings settings;
     private final RangeManifest lineage;
@@ -84,7 +90,7 @@ public final class LsmMaintenance {
         this.tally = tally;
         this.listener = listener;
         this.snapshotBackoff = new Backoff(ports.loop());
-        this.spills = new Spills(lineage, shelf, throughCommit -> {
+        this.spills = new Spills(ports.loop(), lineage, shelf, throughCommit -> {
             ports.witness().saw(CoverageMark.COMMITS_SPILLED);
             listener.onSnapshot(throughCommit);
         });
@@ -169,15 +175,11 @@ public final class LsmMaintenance {
      */
     public boolean snapshotIfDue(long countedCommit, boolean early, boolean urgent) {
         RangeManifest.Change oldest = lineage.oldestChange();
-        if (!flushes.isEmpty()
-                || frozen
-                || lineage.hasInheritedSpans()
-                || oldest == null
-                || oldest.commit() > countedCommit) {
+        if (!mayFlush() || lineage.parkedBytes() > 0 || oldest == null || oldest.commit() > countedCommit) {
             return false;
         }
         if (!early
-                && lineage.spillCount() == 0
+                && lineage.spills().isEmpty()
                 && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
             if (ports.loop().nanos() - oldest.nanos() < settings.snapshotAge().toNanos()) {
                 return false;
@@ -190,6 +192,7 @@ public final class LsmMaintenance {
     /** Starts a snapshot of the commits that have come to count since the running ones began. Returns whether it did. */
     public boolean overlapSnapshot(long countedCommit) {
         return isSnapshotting()
+                && lineage.parkedBytes() == 0
                 && flushes.size() < MOST_FLUSHES
                 && snapshot(flushes.getLast().throughCommit, countedCommit, Tasks.Kind.RECOVERY);
     }
@@ -199,8 +202,68 @@ public final class LsmMaintenance {
     }
 
     /** Lets the pages of the commits that count leave memory as soon as the disk has them. */
-    public void spill(long countedCommit) {
-        spills.start(countedCommit);
+    public void spill(long countedCommit, boolean storeIsAway) {
+        spills.start(countedCommit, storeIsAway);
+    }
+
+    /** Takes the sections of spilled commits out of memory; see {@link LocalBacklog}. */
+    public void parkSpilled() {
+        RangeManifest.Change oldest = lineage.oldestChange();
+        if (frozen
+                || oldest == null
+                || lineage.spills().isEmpty()
+                || lineage.parkedSpans().size() >= MAX_PARKED_SPANS) {
+            return;
+        }
+        long spilledThrough = lineage.spills().getFirst().throughCommit();
+        if (oldest.commit() <= spilledThrough) {
+            Stream.concat(
+                            lineage.spills().stream().map(LocalBacklog.Spill::throughCommit),
+                            flushes.stream().map(flush -> flush.throughCommit))
+                    .filter(commit -> commit <= spilledThrough)
+                    .sorted()
+                    .forEach(lineage::park);
+            ports.witness().saw(CoverageMark.COMMITS_PARKED);
+            listener.onLineageChanged();
+        }
+    }
+
+    /**
+     * Starts a snapshot of the oldest parked commits, and returns whether it did.
+     *
+     * @param journal gives the sections of a span whose spill is damaged
+     */
+    public boolean flushParked(BiConsumer<Span, Consumer<List<byte[]>>> journal, boolean urgent) {
+        if (!mayFlush() || lineage.parkedBytes() == 0) {
+            return false;
+        }
+        Tasks.Kind kind = urgent ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+        LocalBacklog.Spill oldest = lineage.spills().getLast();
+        if (spills.isIntact(oldest)) {
+            Flush flush = new Flush(oldest.throughCommit(), List.of(), kind);
+            flushes.add(flush);
+            // It is the only flush, and the next call begins it afresh.
+            asFlush(spills.draftFrom(List.of(oldest), kind, snapshotBackoff), flush)
+                    .onFailed(flushes::clear)
+                    .write(spills.recipeOf(List.of(oldest)));
+        } else {
+            Span span = lineage.parkedSpans().getFirst();
+            Flush flush = new Flush(span.lastCommit(), new ArrayList<>(), kind);
+            flushes.add(flush);
+            journal.accept(span, sections -> {
+                flush.sections.addAll(sections);
+                write(flush);
+            });
+        }
+        return true;
+    }
+
+    public boolean areFlushesFailing() {
+        return snapshotBackoff.problem().isPresent();
+    }
+
+    private boolean mayFlush() {
+        return flushes.isEmpty() && !frozen && !lineage.hasInheritedSpans();
     }
 
     /** Replaces the lineage's working set, or with no sections drops it. The sections must hold only writes that count. */
@@ -281,19 +344,21 @@ public final class LsmMaintenance {
             finishInOrder(flush, () -> {});
             return;
         }
-        shelf.draft(ColumnFamily.ofState(), flush.kind, snapshotBackoff, () -> !frozen)
-                .finishVia(finish -> finishInOrder(flush, finish))
-                .onSaved(runs -> {
-                    tally.snapshots++;
-                    lineage.snapshotSaved(runs, flush.throughCommit);
-                    if (!lineage.isLocal()) {
-                        ports.witness().saw(CoverageMark.SNAPSHOT_OVER_REMOTE_RUNS);
-                    }
-                    listener.onSnapshot(flush.throughCommit);
-                    listener.onLineageChanged();
-                })
+        asFlush(shelf.draft(ColumnFamily.ofState(), flush.kind, snapshotBackoff, () -> !frozen), flush)
                 .onFailed(() -> write(flush))
                 .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), flush.sections));
+    }
+
+    private SstDraft asFlush(SstDraft draft, Flush flush) {
+        return draft.finishVia(finish -> finishInOrder(flush, finish)).onSaved(runs -> {
+            tally.snapshots++;
+            lineage.snapshotSaved(runs, flush.throughCommit);
+            if (!lineage.isLocal()) {
+                ports.witness().saw(CoverageMark.SNAPSHOT_OVER_REMOTE_RUNS);
+            }
+            listener.onSnapshot(flush.throughCommit);
+            listener.onLineageChanged();
+        });
     }
 
     private void finishInOrder(Flush flush, Runnable finish) {

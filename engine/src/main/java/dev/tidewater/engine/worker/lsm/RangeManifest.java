@@ -34,8 +34,6 @@ public final class RangeManifest {
      */
     public record Change(long commit, long seekOffset, long journalBytes, long nanos, byte[] groups) {}
 
-    private record Spill(List<SstView> runs, long throughCommit) {}
-
     private final Epoch epoch;
     private final Slice slice;
     private final Admission admission;
@@ -52,8 +50,7 @@ public final class RangeManifest {
     /** Of a frozen epoch, which saves nothing: the oldest inherited spans as local runs, while the others have yet to be folded. */
     private List<SstView> foldedFirst = List.of();
 
-    /** Some of the recent commits as local runs, newest first. The oldest may repeat what a snapshot has. */
-    private final Deque<Spill> spills = new ArrayDeque<>();
+    private final LocalBacklog backlog = new LocalBacklog();
 
     private List<SstView> readable = List.of();
     private List<SstView> readableState = List.of();
@@ -143,11 +140,12 @@ public final class RangeManifest {
     }
 
     public List<Span> spans() {
-        if (recent.isEmpty()) {
-            return inherited;
+        List<Span> spans = new ArrayList<>(inherited);
+        spans.addAll(parkedSpans());
+        if (!recent.isEmpty()) {
+            spans.add(spanOf(recent.getFirst(), recent.getLast()));
         }
-        return Stream.concat(inherited.stream(), Stream.of(spanOf(recent.getFirst(), recent.getLast())))
-                .toList();
+        return spans;
     }
 
     private Span spanOf(Change first, Change last) {
@@ -227,7 +225,7 @@ public final class RangeManifest {
         recentBytes += change.groups().length;
     }
 
-    /** Oldest first. */
+    /** Those that are in memory, oldest first. */
     public Collection<Change> recent() {
         return Collections.unmodifiableCollection(recent);
     }
@@ -236,9 +234,26 @@ public final class RangeManifest {
         return recentBytes;
     }
 
+    /** This epoch's commits before the {@link #recent} ones that the store does not have either; see {@link LocalBacklog}. */
+    public List<Span> parkedSpans() {
+        return backlog.parkedSpans();
+    }
+
+    public long parkedBytes() {
+        return backlog.parkedBytes();
+    }
+
+    /** The first of this epoch's commits that the store lacks, or {@link Long#MAX_VALUE}. */
+    public long oldestUnsavedCommit() {
+        if (parkedBytes() > 0) {
+            return parkedSpans().getFirst().firstCommit();
+        }
+        return recent.isEmpty() ? Long.MAX_VALUE : recent.getFirst().commit();
+    }
+
     public void close() {
         freeze();
-        spills.clear();
+        var _ = backlog.dropThrough(Long.MAX_VALUE);
         update(null, List.of());
         releaseFoldedFirst();
     }
@@ -278,34 +293,44 @@ public final class RangeManifest {
         update(List.of(), stack(runs, layers));
     }
 
-    int spillCount() {
-        return spills.size();
+    /** Newest first. */
+    List<LocalBacklog.Spill> spills() {
+        return backlog.spills();
     }
 
     /** No store has these, so a read must hold them until it ends. */
     public List<SstView> spilledRuns() {
-        return spills.isEmpty()
-                ? List.of()
-                : spills.stream().flatMap(spill -> spill.runs().stream()).toList();
+        return backlog.runs();
     }
 
     void spilled(List<SstView> runs, long throughCommit) {
-        spills.addFirst(new Spill(runs, throughCommit));
+        backlog.add(new LocalBacklog.Spill(runs, throughCommit, 0));
         update(folded, layers);
     }
 
-    void snapshotSaved(List<SstView> runs, long throughCommit) {
-        spills.removeIf(spill -> spill.throughCommit() <= throughCommit);
-        List<Change> saved = new ArrayList<>();
+    void spillsMerged(List<LocalBacklog.Spill> inputs, List<SstView> runs) {
+        backlog.replace(inputs, runs);
+        update(folded, layers);
+    }
+
+    /** Takes the recent commits up to this one out of memory, as one span. */
+    void park(long throughCommit) {
+        List<Change> taken = new ArrayList<>();
         while (!recent.isEmpty() && recent.getFirst().commit() <= throughCommit) {
-            saved.add(recent.removeFirst());
+            taken.add(recent.removeFirst());
         }
-        if (!saved.isEmpty()) {
+        if (!taken.isEmpty()) {
             long bytes =
-                    saved.stream().mapToLong(change -> change.groups().length).sum();
+                    taken.stream().mapToLong(change -> change.groups().length).sum();
             recentBytes -= bytes;
-            wayBack.beforeSnapshot(layers, spanOf(saved.getFirst(), saved.getLast()), bytes);
+            backlog.park(spanOf(taken.getFirst(), taken.getLast()), bytes);
         }
+    }
+
+    void snapshotSaved(List<SstView> runs, long throughCommit) {
+        park(throughCommit);
+        backlog.dropThrough(throughCommit)
+                .forEach(saved -> wayBack.beforeSnapshot(layers, saved.span(), saved.bytes()));
         if (aboveNextWorkingSet != null) {
             aboveNextWorkingSet.addAll(runs);
         }

@@ -1,5 +1,9 @@
 package dev.tidewater.engine.worker.lsm;
 
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,6 +22,7 @@ final class Spills {
     private static final int MOST_KEPT = 32;
 
     private static final int MOST_WRITING = 2;
+    private static final int SPILLS_PER_MERGE = 4;
 
     private static final class Spill {
         final long throughCommit;
@@ -31,6 +36,7 @@ final class Spills {
         }
     }
 
+    private final Loop loop;
     private final RangeManifest lineage;
     private final LocalSstFiles shelf;
     private final LongConsumer onReadable;
@@ -40,9 +46,13 @@ final class Spills {
     /** No spill may lie above a gap, so after one has failed there are none until snapshots have passed all that had begun. */
     private boolean failed;
 
-    private boolean stopped;
+    private boolean merging;
 
-    Spills(RangeManifest lineage, LocalSstFiles shelf, LongConsumer onReadable) {
+    /** A merge reads it from its own thread. */
+    private volatile boolean stopped;
+
+    Spills(Loop loop, RangeManifest lineage, LocalSstFiles shelf, LongConsumer onReadable) {
+        this.loop = loop;
         this.lineage = lineage;
         this.shelf = shelf;
         this.onReadable = onReadable;
@@ -52,13 +62,14 @@ final class Spills {
         return writing.size();
     }
 
-    void start(long countedCommit) {
+    /** @param storeIsAway whether inherited spans will not be saved soon, so that it is enough to have them on the disk */
+    void start(long countedCommit, boolean storeIsAway) {
         failed = failed && (!writing.isEmpty() || isUnsaved(begunThrough));
         if (failed
                 || stopped
-                || lineage.hasInheritedSpans()
+                || (lineage.hasInheritedSpans() && !(storeIsAway && lineage.isLocal()))
                 || writing.size() == MOST_WRITING
-                || lineage.spillCount() + writing.size() >= MOST_KEPT) {
+                || lineage.spills().size() + writing.size() >= MOST_KEPT) {
             return;
         }
         List<RangeManifest.Change> changes = lineage.recent().stream()
@@ -89,12 +100,64 @@ final class Spills {
         if (!failed && !stopped && isUnsaved(spill.throughCommit)) {
             lineage.spilled(runs.orElseThrow(), spill.throughCommit);
             onReadable.accept(spill.throughCommit);
+            mergeIfDue();
         }
     }
 
+    /** Only in a long outage of the store are there enough for a merge to pay. */
+    private void mergeIfDue() {
+        if (merging || stopped || lineage.parkedBytes() == 0) {
+            return;
+        }
+        List<LocalBacklog.Spill> all = lineage.spills();
+        for (int first = all.size() - SPILLS_PER_MERGE; first >= 0; first--) {
+            List<LocalBacklog.Spill> inputs = List.copyOf(all.subList(first, first + SPILLS_PER_MERGE));
+            if (inputs.getFirst().merges() == inputs.getLast().merges()
+                    && inputs.stream().allMatch(this::isIntact)) {
+                merge(inputs);
+                return;
+            }
+        }
+    }
+
+    private void merge(List<LocalBacklog.Spill> inputs) {
+        merging = true;
+        draftFrom(inputs, Tasks.Kind.UPKEEP, new Backoff(loop)).writeLocally(recipeOf(inputs), (runs, settle) -> {
+            merging = false;
+            if (runs.isPresent() && !stopped) {
+                lineage.spillsMerged(inputs, runs.get());
+                mergeIfDue();
+            }
+            settle.run();
+        });
+    }
+
+    /** Until a read has found it damaged. */
+    boolean isIntact(LocalBacklog.Spill spill) {
+        return spill.runs().stream().allMatch(shelf.files()::isLocal);
+    }
+
+    /** A draft that keeps the files of these spills until it is settled. */
+    SstDraft draftFrom(List<LocalBacklog.Spill> inputs, Tasks.Kind kind, Backoff backoff) {
+        List<String> names = LocalBacklog.runsOf(inputs).stream()
+                .map(layer -> layer.run().name())
+                .toList();
+        names.forEach(shelf::hold);
+        return shelf.draft(ColumnFamily.ofState(), kind, backoff, () -> !stopped)
+                .onSettled(() -> names.forEach(shelf::release));
+    }
+
+    SstDraft.Recipe recipeOf(List<LocalBacklog.Spill> inputs) {
+        return (name, family) -> {
+            List<SstView> layers = LocalBacklog.runsOf(inputs).stream()
+                    .filter(layer -> layer.run().family() == family)
+                    .toList();
+            return layers.isEmpty() ? Optional.empty() : shelf.files().merge(name, layers, false, () -> stopped);
+        };
+    }
+
     private boolean isUnsaved(long commit) {
-        RangeManifest.Change oldest = lineage.oldestChange();
-        return oldest != null && oldest.commit() <= commit;
+        return lineage.oldestUnsavedCommit() <= commit;
     }
 
     private void finishInOrder(Spill spill, Runnable finish) {
