@@ -37,7 +37,7 @@ public final class Commands {
                         new Moves.Share(),
                         new DoubleRescale(),
                         new Busy(),
-                        new Faults(),
+                        new Faults(), new Sick(),
                         new Ladder(),
                         new Nexmark.Q3(),
                         new Nexmark.Q5(),
