@@ -212,8 +212,9 @@ final class Connection {
         }
         activeMillis = timers.nowMillis();
         if (response.hasResponse() && call.request().apiKey() == ApiKeys.API_VERSIONS) {
-            // It only keeps the socket alive, and says nothing of how the lane's own requests fare.
+            // It only times the socket or keeps it alive, and says nothing of how other requests fare.
             inFlight = null;
+            call.then().accept(Result.ok(response.responseBody()));
         } else if (response.hasResponse()) {
             pace.waited(activeMillis - sentMillis);
             int throttleMillis = response.responseBody().throttleTimeMs();

@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.RoundTrip;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -103,6 +105,20 @@ class KafkaLogIT extends LogContract {
             io.close();
         }
         assertThat(extent(partition).end()).isZero();
+    }
+
+    @Test
+    void aBrokerThatGetsNoOtherCallIsTimedByPings() {
+        extent(newPartition());
+        Set<String> broker = Set.of(kafka.config.get("bootstrap.servers"));
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+        int quickReadings = 0;
+        while (quickReadings < 20 && System.nanoTime() < deadlineNanos) {
+            List<RoundTrip> trips = valueOf(this.<List<RoundTrip>>settle(then -> log().timeBrokers(broker, then)));
+            quickReadings += trips.stream().anyMatch(trip -> !trip.isSlow()) ? 1 : 0;
+        }
+
+        assertThat(quickReadings).isEqualTo(20);
     }
 
     @Test

@@ -145,10 +145,10 @@ final class Run {
     }
 
     void awaitHealth() throws InterruptedException {
-observer.await("the job to have no problem", () -> progress().problems().isEmpty(), () -> 0);
-}
+        observer.await("the job to have no problem", () -> progress().problems().isEmpty(), () -> 0);
+    }
 
-/** Waits until no event has been unanswered for more than a second or two. The next stretch begins soon after. */
+    /** Waits until no event has been unanswered for more than a second or two. The next stretch begins soon after. */
     void awaitNoBacklog() throws InterruptedException {
         observer.await("the job to catch up", () -> load.hasAnswered(WallClock.second() - 2), () -> 0);
         nextSecond = soon();

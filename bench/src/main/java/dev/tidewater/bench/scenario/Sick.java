@@ -1,14 +1,14 @@
 package dev.tidewater.bench.scenario;
 
+import dev.tidewater.bench.engine.Processes;
 import dev.tidewater.bench.report.Stretch;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import dev.tidewater.bench.engine.Processes;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -19,7 +19,11 @@ import picocli.CommandLine.Option;
             "Another program causes the troubles. See bench/sick."
         })
 final class Sick extends Scenario {
-    @Option(names = "--inflict", required = true, paramLabel = "PROGRAM", description = "Is run with begin or end, a trouble, and a worker's id.")
+    @Option(
+            names = "--inflict",
+            required = true,
+            paramLabel = "PROGRAM",
+            description = "Is run with begin or end, a trouble, and a worker's id.")
     Path inflict;
 
     @Option(names = "--troubles", required = true, split = ",", paramLabel = "NAME", description = "In this order.")
@@ -27,8 +31,27 @@ final class Sick extends Scenario {
 
     @Override
     Map<String, String> defaults() {
-        return Map.of("--workers", "3", "--peak", "4", "--partitions", "12", "--meters", "12000", "--history", "672",
-                "--rate", "24000", "--warm-up", "20s", "--steady", "5s", "--window", "15s", "--tail", "1s");
+        return Map.of(
+                "--workers",
+                "3",
+                "--peak",
+                "4",
+                "--partitions",
+                "12",
+                "--meters",
+                "12000",
+                "--history",
+                "672",
+                "--rate",
+                "24000",
+                "--warm-up",
+                "20s",
+                "--steady",
+                "5s",
+                "--window",
+                "15s",
+                "--tail",
+                "1s");
     }
 
     @Override
@@ -44,7 +67,9 @@ final class Sick extends Scenario {
             run.awaitNoBacklog();
             Map<String, Set<Integer>> held = new TreeMap<>(run.engine().partitionsByWorker());
             longestAtWork.retainAll(held.keySet());
-            held.keySet().stream().filter(worker -> !longestAtWork.contains(worker)).forEach(longestAtWork::add);
+            held.keySet().stream()
+                    .filter(worker -> !longestAtWork.contains(worker))
+                    .forEach(longestAtWork::add);
             String victim = longestAtWork.removeFirst();
             run.expectToTouch(Map.of(trouble, List.copyOf(held.getOrDefault(victim, Set.of()))));
             run.disturb(trouble + " on " + victim, Stretch.Kind.FAULTS, () -> {
