@@ -277,6 +277,13 @@ public final class RangeProcessor {
         return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
     }
 
+    /** Marks of earlier stages that are lower than this would make no difference to its timers. */
+    public long awaitedMark() {
+        boolean readsMarks =
+                workshop.stages().of(sealed.range().partition()).stage().isInternal();
+        return timers == null || !readsMarks ? Long.MAX_VALUE : timers.awaitedWatermark();
+    }
+
     /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
     public boolean isLoadingVersions() {
         return position()
@@ -589,8 +596,8 @@ public final class RangeProcessor {
         if (timers != null) {
             timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
         }
-        if (!done.prefetches().isEmpty() && state.mayPrefetch()) {
-            cache.prefetch(key, done.prefetches());
+        if (!done.prefetches().isEmpty()) {
+            state.prefetch(key, done.prefetches());
         }
         return true;
     }
