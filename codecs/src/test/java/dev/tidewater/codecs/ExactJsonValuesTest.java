@@ -107,6 +107,17 @@ class ExactJsonValuesTest {
     }
 
     @Test
+    void aTimeOfDayDoesNotDropADate() {
+        record Opening(LocalTime at) {}
+        Codec<Opening> codec = JsonCodec.of(Opening.class);
+
+        assertThat(read(codec, "{'at':'10:00'}").at()).isEqualTo(LocalTime.of(10, 0));
+        assertThatThrownBy(() -> read(codec, "{'at':'2027-01-01T10:00'}"))
+                .isInstanceOf(BadRecordException.class)
+                .hasMessageContaining("cannot hold all");
+    }
+
+    @Test
     void theAuthorsOwnFormsOfTimeAreKept() {
         record Marked(
                 @JsonFormat(without = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
