@@ -65,6 +65,9 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Numbered fields, and reading old savepoints](decisions/numbered-fields.md)
 - [The load generator](decisions/load-generator.md), and [making the peers hard to beat](decisions/fair-peers.md)
 - [A benchmark in which moves collapse](decisions/hard-benchmark.md)
+- [Bursts over cold state](decisions/bursts-over-cold-state.md)
+- [Hedged fetches](decisions/hedged-fetches.md)
+- [Reading a whole history](decisions/whole-histories.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
