@@ -28,7 +28,7 @@ So the way back is the option, `--feature-level`. It gains nothing else.
 - `EarlierBuildsIT` takes over the files of a killed job of `f82a90be`.
 - `verify/rolling-upgrade.sh` runs two real builds, with two controllers and three workers, under the load and the checker of `tidewater chaos`. It needs the earlier build, so it is not part of CI.
 
-No run of that script has passed from end to end yet. All four were on four busy cores.
+The first four runs of that script failed, and [the fifth passed](../runs/second-reading-after-f82a90be.md). All were on four busy cores.
 
 | earlier build | what happened |
 | --- | --- |
