@@ -141,7 +141,7 @@ final class PlanProgress {
     }
 
     private long bytesWithin(EpochState tenure, Range range) {
-        long reported = roster.statusOf(tenure).map(RangeStatus::bytes).orElse(0L);
+        long reported = roster.lastKnownStatusOf(tenure).map(RangeStatus::bytes).orElse(0L);
 
         Moving moving = moves.get(tenure.epoch());
         long bytes = Math.max(Math.max(reported, tenure.closingBytes()), moving == null ? 0 : moving.bytes);

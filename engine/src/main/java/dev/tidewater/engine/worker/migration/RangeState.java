@@ -205,6 +205,9 @@ public final class RangeState {
         if (!cache.isTakingUp()) {
             ancestry.forgetIfNeedless();
         }
+        if (!local && !isServed() && facilities.pacer().isCheaperToCopy(facilities.runLoads().waitingForStore())) {
+            runs.awaitAll();
+        }
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
             facilities.pacer().hurryLostWorkingSets();
         }
