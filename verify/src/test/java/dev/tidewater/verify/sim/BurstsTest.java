@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.CoverageMark;
 import org.junit.jupiter.api.Test;
 
 /** Keys send many events at once, each for another cold page, to a range that has not landed. */
@@ -35,6 +36,19 @@ class BurstsTest extends StagedMaps {
     }
 
     @Test
+    void aLongBurstBringsEvenALargeMap() {
+        startWithColdMaps(1, 250_000);
+        moveToAnotherWorker();
+
+        for (long event = 0; event < 1_000; event++) {
+            send(0, event * 77_777 % 250_000, 1);
+        }
+
+        assertThat(millisUntilAnswered()).isLessThan(30 * ROUND_TRIP_MILLIS);
+        assertThat(pageSenders).isNotEmpty();
+    }
+
+    @Test
     void aBacklogOfEventsThatReadAtOnePlaceBringsNoWholeMap() {
         startWithColdMaps(60, 3_000);
         moveToAnotherWorker();
@@ -56,6 +70,21 @@ class BurstsTest extends StagedMaps {
         }
 
         assertThat(millisUntilAnswered()).isPositive();
+    }
+
+    @Test
+    void callsThatAllMissAtTheSameNamesAreSeldomParked() {
+        startWithColdMaps(3_000, 10);
+        long parkedBefore = world.coverage().count(CoverageMark.CALL_PARKED);
+
+        for (int key = 0; key < 3_000; key++) {
+            send(key, 4, 1);
+        }
+
+        millisUntilAnswered();
+        assertThat(world.coverage().count(CoverageMark.LOADED_BEFORE_CALL)).isGreaterThan(4_000);
+        assertThat(world.coverage().count(CoverageMark.CALL_PARKED) - parkedBefore)
+                .isLessThan(2_000);
     }
 
     private void sendBursts(int keys, int entries) {

@@ -310,7 +310,8 @@ final class SstCopy {
         boolean isWorthWaitingFor() {
             long fewBytes = facilities.settings().snapshotJournalBytes() / 2;
             return isLostWorkingSet()
-                    && (allAwaited || restore.awaits(layer)
+                    && (allAwaited
+                            || restore.awaits(layer)
                             || (layer.run().family() == ColumnFamily.VALUES && layer.bytes() <= fewBytes));
         }
 
@@ -403,9 +404,7 @@ final class SstCopy {
         private void copyMore() {
             int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
-                copy(
-                        holder().isPresent() ? toCopy.removeFirst() : nextForStore(),
-                        bytes -> List.of());
+                copy(holder().isPresent() ? toCopy.removeFirst() : nextForStore(), bytes -> List.of());
             }
             if (inFlight == 0) {
                 finish();
@@ -416,9 +415,11 @@ final class SstCopy {
         }
 
         private Extent nextForStore() {
-            long most = isLostWorkingSet() ? chunkBytes() : Math.min(
-                    facilities.pacer().recentBytesPerSecond() / REQUESTS_PER_SECOND,
-                    (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
+            long most = isLostWorkingSet()
+                    ? chunkBytes()
+                    : Math.min(
+                            facilities.pacer().recentBytesPerSecond() / REQUESTS_PER_SECOND,
+                            (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
             Extent piece = toCopy.removeFirst();
             while (!toCopy.isEmpty()
                     && toCopy.getFirst().position() == piece.position() + piece.length()
