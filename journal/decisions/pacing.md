@@ -1,5 +1,7 @@
 # Pacing
 
+The rules here have since been replaced: see [steering-a-copy.md](steering-a-copy.md).
+
 ## The problem
 Background transfer shares a worker's link, disk and processor with live traffic. Too fast and commits queue behind it; too
 slow and released workers cannot be switched off. The right rate differs from one machine, and one second, to the next.

@@ -1,0 +1,46 @@
+# Steering a copy by why events wait
+
+## The problem
+The [first pacer](pacing.md) knew that events were late, but not why. On 2-core machines with 10 GB a worker, falling behind then fed on itself in three ways.
+
+- **It stood aside for events that waited for the copy.** A kill 35 s after a start cost 21 to 26 s, since every miss went to the store while the copy stood still.
+- **Its deadline outranked events.** One machine did 19,700 events/s while copying 4 MB/s, and 7,000 at the 40 MB/s that the deadline demanded. A source never yielded at all.
+- **One range bore the whole shortfall.** Behind an older backlog it got a turn twice a second, and 34 events/s.
+
+## What we do
+Ten times a second a node looks at the age of its oldest event, at its loop's idle time, and at the time for which the loop had work but no core. `TransferRate` then yields,
+hurries or strolls, by the same rules on both sides. A range that is late for state tells its source so, with each request.
+
+| option | what speaks for it | why it lost or won |
+| --- | --- | --- |
+| Stand aside for 30 s at most, and keep the deadline hard | the move ends on time | the three faults above |
+| Copy everything unpaced whenever misses pile up | one line, and that kill took 2.3 s | at 10 GB the copy [takes the cores from the backlog](failover-from-the-store.md) |
+| Yield whenever the loop is full | one line, and overtaking orders added 4 to 9 s instead of 16 to 25 | with spare cores it gives events nothing, and 6 GB would take 25 minutes |
+| **Yield if the loop is full and also short of a core; hurry if it has time and events wait for state** | acts on the cause | kept |
+
+The figures of the two middle rows are from single runs of patches to `f82a90be`. We did not build them again.
+
+A stopping worker's deadline outranks events only if twice the move's even pace would meet it. Missing it costs reads from the store, and trying in vain would cost a backlog too.
+The old pauses, in which a node learnt how long commits usually take, are gone. It now learns that whenever its rate is at the least.
+
+## The last tenth
+We found three possible reasons for a crawl by reading, and have not shown which one it was. A node asked for only 20 ms of its rate at once, which is too little if a busy source takes longer to answer.
+A slow source could hold all of those places. And the largest files came last, often from one source. The window now follows the move's pace, a piece holds its place for 100 ms at most,
+and the range with the most left goes first. On separate machines, a new owner's five ranges of 1.6 GiB then all landed after 137.8 to 137.9 s, where the aim is 137.5.
+
+## A kill soon after a start
+    ./tidewater bench failover --slow-s3 --import --workers 1 --peak 1 --partitions 2 --meters 3000 --rate 3000 --worker-heap 512m --warm-up 10s --steady 3s
+
+This has 140 MB and no saved working set. The store answers in 30 to 80 ms, and shares four crowded cores with everything else. One run each, with every answer right:
+
+| | longest wait, s | landed after, s |
+| --- | --- | --- |
+| the three rules alone | 8.7 | 14.5 |
+| with a floor for each read from the store, and misses that wait for a copy which costs less than they would | 3.0 | 2.9 |
+
+Our wrong guess was that events which wait for the store leave the loop idle. The copy stayed at 4 MB/s, most likely because the reads themselves filled the cores.
+The two remedies went in together, so we do not know what each gains. The aim of about 1 s is missed here: 0.7 s pass before the new owner begins, and the download takes 2.5 s.
+
+## Prefetches
+Keys ask for their next pages just as a quarter hour begins. With no move at all, local reads then took 30% of a one-core worker whose events were seconds behind. We have not split that into prefetches and misses.
+Prefetches now get only the loop's spare time, and the rest wait in a queue. They used to be dropped during a move, which made misses of them later. The gain has not been measured.
