@@ -70,6 +70,7 @@ public final class MigrationThrottle {
     private final Map<Long, Flight> flights = new HashMap<>();
     private LoadWindow window;
     private long nextSerial;
+    private long bytesLeft;
     private long storeReads;
     private long prefetchTurns;
     private boolean scheduled;
@@ -119,6 +120,7 @@ public final class MigrationThrottle {
      */
     public void tick(long bytesToMove, long commitInFlightNanos) {
         leavesAtNanos.ifPresent(pace::onSourceLeaving);
+        bytesLeft = bytesToMove;
         pace.update(bytesToMove, loop.nanos());
         if (window.isOver()) {
             if (!commits.windowHasCommit() && commitInFlightNanos >= window.nanos()) {
@@ -164,6 +166,13 @@ public final class MigrationThrottle {
     /** Says that events are waiting for what a lost owner had, so that for a moment that is not paced. */
     void hurryLostWorkingSets() {
         hurryUntilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
+    }
+
+    /** Whether all that is left would cost less than these misses at the store, of which each takes two reads or more. */
+    boolean isCheaperToCopy(int misses) {
+        return settings.transferBytesPerSecond() == 0
+                && bytesLeft > 0
+                && bytesLeft <= 2 * TransferRate.BYTES_PER_STORE_READ * misses;
     }
 
     boolean isUnpaced(CopyRank rank) {
