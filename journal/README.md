@@ -68,6 +68,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Bursts over cold state](decisions/bursts-over-cold-state.md)
 - [Hedged fetches](decisions/hedged-fetches.md)
 - [Reading a whole history](decisions/whole-histories.md)
+- [Steering a copy by why events wait](decisions/steering-a-copy.md)
+- [A new owner's first seconds](decisions/first-seconds.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
