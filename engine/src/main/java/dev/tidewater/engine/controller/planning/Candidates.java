@@ -8,10 +8,12 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -26,35 +28,46 @@ final class Candidates {
 
     private final ControlState state;
     private final HeartbeatTracker roster;
+    private final FrozenCopies copies;
 
     Candidates(ControlState state, HeartbeatTracker roster) {
         this.state = state;
         this.roster = roster;
+        this.copies = new FrozenCopies(state, roster);
     }
 
     /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
     List<Term> forRescale(int wanted) {
-        FrozenCopies copies = new FrozenCopies(state, roster);
-        List<Term> withState = Stream.of(staying(), fill(List.of(), Integer.MAX_VALUE, List.of(Role.LEAVING)))
-                .flatMap(terms -> copies.emptiestLast(terms).stream())
-                .toList();
-        List<Term> workers = fill(withState, wanted, List.of(Role.SPARE));
+        List<List<Term>> tiers = new ArrayList<>(copies.emptiestLast(staying()));
+        tiers.addAll(copies.emptiestLast(fill(List.of(), Integer.MAX_VALUE, List.of(Role.LEAVING))));
+        List<Term> workers = fill(choose(tiers, wanted), wanted, List.of(Role.SPARE));
         return workers.isEmpty() ? active() : workers;
     }
 
     /** These spares and the workers that stay, without as many of the emptiest of those as would be too many. */
     List<Term> makingRoomFor(List<Term> spares, int room) {
-        return Stream.concat(spares.stream(), new FrozenCopies(state, roster).emptiestLast(staying()).stream())
-                .limit(room)
-                .toList();
+        List<List<Term>> tiers = new ArrayList<>(List.of(spares));
+        tiers.addAll(copies.emptiestLast(staying()));
+        return choose(tiers, room);
     }
 
     /** Some workers, oldest first, cut down to a number or made up to it from other roles, the warm before the cold. */
     List<Term> fill(List<Term> workers, int wanted, List<Role> roles) {
-        Stream<Term> others = roles.stream()
-                .flatMap(role -> Stream.of(idle(role, Readiness.WARM), idle(role, Readiness.WARMING)))
-                .flatMap(List::stream);
-        return Stream.concat(workers.stream(), others).limit(wanted).toList();
+        List<List<Term>> tiers = new ArrayList<>(List.of(workers));
+        if (workers.size() < wanted) {
+            roles.forEach(role -> tiers.addAll(List.of(idle(role, Readiness.WARM), idle(role, Readiness.WARMING))));
+        }
+        return choose(tiers, wanted);
+    }
+
+    /** See {@link Locations#choose}. */
+    List<Term> choose(List<List<Term>> tiers, int wanted) {
+        List<WorkerInfo> failed = withRole(Role.ACTIVE)
+                .filter(member -> !roster.isAlive(member.term()))
+                .map(member -> member.admission().info())
+                .toList();
+        return Locations.choose(
+                tiers, wanted, term -> state.member(term).admission().info(), failed);
     }
 
     /** Those of a role other than active that could be given ranges. One that is not fit is among them only if nobody is. */

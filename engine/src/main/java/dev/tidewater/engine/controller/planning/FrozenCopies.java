@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Who has the bytes of a range that is moving, or has just moved. */
@@ -38,8 +39,8 @@ final class FrozenCopies {
                 .toList();
     }
 
-    /** The same workers in the same order, except that those with under half as many keys on their disks as the mean come last. */
-    List<Term> emptiestLast(List<Term> workers) {
+    /** The workers in two tiers. Those with under half as many keys on their disks as the mean are in the second. */
+    List<List<Term>> emptiestLast(List<Term> workers) {
         Map<Term, Long> hashes = new HashMap<>();
         for (Term worker : workers) {
             hashes.put(
@@ -51,9 +52,10 @@ final class FrozenCopies {
         }
         double mean =
                 hashes.values().stream().mapToLong(Long::longValue).average().orElse(0);
-        return workers.stream()
-                .sorted(Comparator.comparing(worker -> hashes.getOrDefault(worker, 0L) < mean / 2))
-                .toList();
+        Predicate<Term> isEmpty = worker -> hashes.getOrDefault(worker, 0L) < mean / 2;
+        return List.of(
+                workers.stream().filter(isEmpty.negate()).toList(),
+                workers.stream().filter(isEmpty).toList());
     }
 
     private boolean isOnActiveWorker(EpochState tenure) {

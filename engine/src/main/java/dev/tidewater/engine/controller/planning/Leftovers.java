@@ -54,7 +54,8 @@ final class Leftovers {
         return held.entrySet().stream()
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
                 .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
-                .map(own -> new Holding.Copy(hullOf(own.getValue()), own.getKey()))
+                .map(own -> new Holding.Copy(
+                        leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()))
                 .toList();
     }
 
@@ -84,6 +85,14 @@ final class Leftovers {
         return new Slice(
                 layers.stream().mapToInt(layer -> layer.slice().from()).min().orElseThrow(),
                 layers.stream().mapToInt(layer -> layer.slice().until()).max().orElseThrow());
+    }
+
+    /** Files may end a little short of their range, and what lies beyond them is not worth a range of its own. */
+    private static Slice leavingNoSliver(Slice part, Slice whole) {
+        int sliver = whole.width() / 16;
+        return new Slice(
+                part.from() - whole.from() <= sliver ? whole.from() : part.from(),
+                whole.until() - part.until() <= sliver ? whole.until() : part.until());
     }
 
     private static long bytesOf(Stream<SstView> layers) {

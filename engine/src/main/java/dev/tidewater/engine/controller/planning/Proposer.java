@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.DiskRoom;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Interleaving;
 import dev.tidewater.engine.controller.placement.KeyGroupAlignment;
@@ -228,7 +229,16 @@ final class Proposer {
         return grained(
                 holdings.isOverloaded()
                         ? StageBalancer.level(holdings.withRecentLoad(), workers, ids)
-                        : StageBalancer.balance(unlessOverloaded.get(), workers, ids));
+                        : balanceWithinDisks(unlessOverloaded.get(), workers));
+    }
+
+    private List<Placement> balanceWithinDisks(List<Holding> current, List<Term> workers) {
+        List<Placement> plan =
+                StageBalancer.balance(current, workers, state.layout().ids());
+        return DiskRoom.fit(current, workers, plan, worker -> {
+            long bytes = holdings.diskCapacityOf(worker);
+            return bytes == 0 ? Long.MAX_VALUE : bytes;
+        });
     }
 
     private List<Placement> grained(List<Placement> layout) {

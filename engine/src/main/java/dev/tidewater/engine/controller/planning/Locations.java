@@ -1,0 +1,91 @@
+package dev.tidewater.engine.controller.planning;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Chooses among workers that are otherwise equal by where they run. It spreads a job evenly over zones, and then over machines, so that
+ * the loss of one takes as little as it can. It passes over those near a worker that has just failed, which may be gone as well.
+ */
+final class Locations {
+    /** How many of some workers are in each place. A place that is not known is shared with nobody. */
+    private static final class Census {
+        private final Map<String, Integer> zones = new HashMap<>();
+        private final Map<String, Integer> hosts = new HashMap<>();
+
+        void add(WorkerInfo worker) {
+            worker.zone().ifPresent(zone -> zones.merge(zone, 1, Integer::sum));
+            worker.host().ifPresent(host -> hosts.merge(host, 1, Integer::sum));
+        }
+
+        Comparator<WorkerInfo> fewestNeighboursFirst() {
+            return Comparator.comparingInt((WorkerInfo worker) -> countOf(worker.zone(), zones))
+                    .thenComparingInt(worker -> countOf(worker.host(), hosts));
+        }
+
+        private static int countOf(Optional<String> place, Map<String, Integer> counts) {
+            return place.isEmpty() ? 0 : counts.getOrDefault(place.get(), 0);
+        }
+    }
+
+    private record Candidate(Term term, WorkerInfo info) {}
+
+    private Locations() {}
+
+    /**
+     * Takes whole tiers while they fit, and chooses from the next. Where places make no difference, it takes the first.
+     *
+     * @param failed the workers that are being fenced
+     */
+    static List<Term> choose(
+            List<List<Term>> tiers, int wanted, Function<Term, WorkerInfo> infoOf, List<WorkerInfo> failed) {
+        List<Term> chosen = new ArrayList<>();
+        for (List<Term> tier : tiers) {
+            if (tier.size() <= wanted - chosen.size()) {
+                chosen.addAll(tier);
+            } else if (chosen.size() < wanted) {
+                List<Term> some = someOf(
+                        tier,
+                        wanted - chosen.size(),
+                        infoOf,
+                        chosen.stream().map(infoOf).toList(),
+                        failed);
+                tier.stream().filter(Set.copyOf(some)::contains).forEach(chosen::add);
+            }
+        }
+        return List.copyOf(chosen);
+    }
+
+    private static List<Term> someOf(
+            List<Term> tier,
+            int count,
+            Function<Term, WorkerInfo> infoOf,
+            List<WorkerInfo> others,
+            List<WorkerInfo> failed) {
+        Census ofFailed = new Census();
+        failed.forEach(ofFailed::add);
+        Census ofChosen = new Census();
+        others.forEach(ofChosen::add);
+        Comparator<Candidate> bestFirst = Comparator.comparing(
+                Candidate::info, ofFailed.fewestNeighboursFirst().thenComparing(ofChosen.fewestNeighboursFirst()));
+        List<Candidate> left = new ArrayList<>();
+        tier.forEach(term -> left.add(new Candidate(term, infoOf.apply(term))));
+        List<Term> some = new ArrayList<>();
+        while (some.size() < count) {
+            Candidate best = Collections.min(left, bestFirst);
+            left.remove(best);
+            ofChosen.add(best.info());
+            some.add(best.term());
+        }
+        return some;
+    }
+}
