@@ -10,7 +10,7 @@ import java.util.List;
  * Ranges on one worker take turns.
  */
 final class HotKeyRanges {
-    /** Of a worker's load. A lighter key can always be given room by moving others away. */
+    /** Of a worker's load in all stages. A lighter key can always be given room by moving others away. */
     private static final double VERY_HOT_SHARE = 0.5;
 
     private HotKeyRanges() {}

@@ -41,7 +41,7 @@ public final class Planner {
         List<Placement> planned = new Homeward(sorted, workers)
                 .plan(start ->
                         (start.equals(joined) ? fromCurrent : fromHomes).apply(new PlanSearch(sorted, workers, start)));
-        return HotKeyRanges.cutOut(sorted, workers.size(), keepUntouched(current, planned));
+        return keepUntouched(current, planned);
     }
 
     /** For failover: moves only the ranges that must move, cutting them if they are too few to spread evenly. */

@@ -29,17 +29,16 @@ final class Leftovers {
     Leftovers(ControlState state, HeartbeatTracker roster) {
         this.state = state;
         this.roster = roster;
-        for (Member member : state.members()) {
-            roster.reportOf(member.term())
-                    .filter(_ -> roster.isAlive(member.term()))
-                    .map(Report::leftoverFiles)
-                    .orElse(List.of())
-                    .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1))
-                            .add(member.term()));
-        }
+        state.members().stream()
+                .map(Member::term)
+                .filter(roster::isAlive)
+                .forEach(worker -> filesOf(worker).forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1)).add(worker)));
     }
 
-    /** The workers that have most of the bytes of some stretch of a range, and first the one that has the most. */
+    /**
+     * The workers that have most of the bytes of some stretch of a range, and first the one that has the most. Neighbours can each have
+     * a part of the same file. If no later flush tells them apart, the one with fewer other files is likelier to have this part.
+     */
     List<Holding.Copy> copiesOf(EpochState tenure) {
         if (holders.isEmpty()) {
             return List.of();
@@ -53,10 +52,15 @@ final class Leftovers {
         }
         return held.entrySet().stream()
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
-                .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
+                .sorted(Comparator.comparingInt(own -> filesOf(own.getKey()).size()))
+.sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
                 .map(own -> new Holding.Copy(
                         leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()))
                 .toList();
+    }
+
+    private List<Integer> filesOf(Term worker) {
+        return roster.reportOf(worker).map(Report::leftoverFiles).orElse(List.of());
     }
 
     /** Those of its latest checkpoint that the leader knows of, or else those that it began with. */
