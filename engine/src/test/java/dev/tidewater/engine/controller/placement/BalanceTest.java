@@ -33,6 +33,19 @@ class BalanceTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"3, 7", "7, 3", "6, 4", "9, 1", "8, 8"})
+    void workersThatReplaceManyFailedOnesTakeFromFewOthers(int lostFirst, int lostNext) {
+        for (int seed = 0; seed < 10; seed++) {
+            Fleet fleet = new Fleet(192, Fleet.RATE_PER_WORKER * 120, seed).rescale(120);
+
+            fleet.lose(lostFirst).lose(lostNext).rescale(120);
+
+            assertThat(fleet.mostSources()).isLessThanOrEqualTo(FewerSources.MOST_SOURCES + 1);
+            assertThat(fleet.busiest()).isLessThan(1.15);
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "8, 2, 10",
         "10, 2, 10",

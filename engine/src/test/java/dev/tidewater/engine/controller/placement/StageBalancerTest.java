@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.placement;
 
+import dev.tidewater.engine.keyspace.Slice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Keys;
@@ -70,8 +71,22 @@ class StageBalancerTest {
     }
 
     @Test
+    void aKeyGetsARangeOfItsOwnOnlyIfItIsHotForAWholeWorker() {
+        assertThat(withHotKeyOf(30_000)).anyMatch(each -> each.range().slice().width() == 1);
+        assertThat(withHotKeyOf(2000)).noneMatch(each -> each.range().slice().width() == 1);
+    }
+
+    @Test
     void stagesWithFewPartitionsAreNotCutForEveryWorker() {
         assertThat(StageBalancer.balance(onFiveWorkers(), workers(80), IDS)).hasSizeLessThan(2 * 80);
+    }
+
+    private static List<Placement> withHotKeyOf(long load) {
+        List<Holding> holdings = new ArrayList<>(onFiveWorkers());
+        Holding plain = holdings.get(PARTITIONS);
+        List<Holding.HotKey> hot = List.of(new Holding.HotKey(new Slice(1000, 1001), load));
+        holdings.set(PARTITIONS, new Holding(plain.range(), plain.owner(), plain.load(), hot, plain.bytes(), List.of()));
+        return StageBalancer.balance(holdings, workers(5), IDS);
     }
 
     private static List<Holding> onFiveWorkers() {
