@@ -248,6 +248,11 @@ public final class HeartbeatTracker {
         return of(term).reportedVersion >= of(term).neededVersion;
     }
 
+    /** Whether it will have been silent for too long within this time, but has not yet. */
+    public boolean isAboutToBeSilent(Term term, long withinNanos) {
+        return !isSilent(term) && of(term).deadlineNanos <= context.nanos() + withinNanos;
+    }
+
     /** Whether its next heartbeat should have come by now. */
     public boolean isOverdue(Term term) {
         return Math.min(of(term).deadlineNanos, of(term).reportDeadlineNanos) <= context.nanos();

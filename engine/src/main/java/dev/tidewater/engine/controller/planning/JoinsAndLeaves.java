@@ -130,8 +130,8 @@ final class JoinsAndLeaves {
             if (!workers.isEmpty()) {
                 plans.enact(joined(workers), true);
             }
-        } else if (restarts.areAllGone(staying)) {
-            // They are about to be fenced, and then one plan takes all the ranges.
+        } else if (restarts.areMoreFailing(staying)) {
+            // One plan will take all their ranges.
             return;
         } else if (staying.stream().allMatch(candidates::isOutdated)) {
             // None of them may take what newer code has held, so somebody else must, even if that makes one too many.

@@ -34,6 +34,8 @@ final class Restarts {
     private final Debouncer<Term> arrivals;
     private final Set<Term> examined = new HashSet<>();
     private final Map<String, Long> returnedNanos = new HashMap<>();
+private long heldAfterPlan = -1;
+private long heldUntilNanos;
 
     Restarts(
             LeaderContext context,
@@ -51,9 +53,19 @@ final class Restarts {
         this.arrivals = new Debouncer<>(quiet, quiet.multipliedBy(8));
     }
 
-    /** Whether workers are restarting and none of these active ones is heard, so that a failover to them would be in vain. */
-    boolean areAllGone(List<Term> active) {
-        return !admissions.waitingIds().isEmpty() && active.stream().noneMatch(roster::isResponsive);
+    /**
+     * Whether a failover to these active workers would be in vain, because they are about to be fenced too. That is so if workers are
+     * restarting and none of these is heard. And workers that fall silent together are fenced up to a heartbeat apart, so it waits that long.
+     */
+    boolean areMoreFailing(List<Term> active) {
+        long beatNanos = context.settings().heartbeatInterval().toNanos();
+        if (heldAfterPlan != state.plan().number()) {
+            heldAfterPlan = state.plan().number();
+            heldUntilNanos = context.nanos() + beatNanos;
+        }
+        long leftNanos = heldUntilNanos - context.nanos();
+        return active.stream().anyMatch(worker -> roster.isAboutToBeSilent(worker, leftNanos))
+                || (!admissions.waitingIds().isEmpty() && active.stream().noneMatch(roster::isResponsive));
     }
 
     /** The workers to start a job on that has no active one. There are none while it is better to wait for more. */
