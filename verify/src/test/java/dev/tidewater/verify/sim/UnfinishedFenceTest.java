@@ -75,9 +75,12 @@ class UnfinishedFenceTest extends StagedJob {
         cluster.controllers().forEach(Machine::kill);
         losingFences = false;
         cluster.controllers().forEach(cluster::boot);
+        // A new leader also leaves out a spare until it has heard from it.
         awaitStatus(
-                "one worker to have gone",
-                job -> job.plan().finished() && job.workers().size() == machines.size() - 1);
+                "that worker to have gone",
+                job -> job.plan().finished()
+                        && job.workers().size() == machines.size() - 1
+                        && job.workers().stream().noneMatch(it -> it.info().id().equals(silent.workerId())));
         senders.touchEveryKey();
         progress.await("every result", exactlyOnce::missing);
         assertThat(active()).hasSize(WANTED).doesNotContain(silent.workerId());

@@ -29,12 +29,14 @@ public final class StageBalancer {
      * @param holdings sorted by range
      */
     public static List<Placement> balance(List<Holding> holdings, List<Term> workers, PartitionIds ids) {
-        return HotKeyRanges.cutOut(holdings, workers.size(), plan(holdings, workers, ids, some -> Planner.balance(some, workers)));
+        return HotKeyRanges.cutOut(
+                holdings, workers.size(), plan(holdings, workers, ids, some -> Planner.balance(some, workers)));
     }
 
     /** As {@link Planner#level}. */
     public static List<Placement> level(List<Holding> holdings, List<Term> workers, PartitionIds ids) {
-        return HotKeyRanges.cutOut(holdings, workers.size(), plan(holdings, workers, ids, some -> Planner.level(some, workers)));
+        return HotKeyRanges.cutOut(
+                holdings, workers.size(), plan(holdings, workers, ids, some -> Planner.level(some, workers)));
     }
 
     private static List<Placement> plan(

@@ -32,7 +32,9 @@ final class Leftovers {
         state.members().stream()
                 .map(Member::term)
                 .filter(roster::isAlive)
-                .forEach(worker -> filesOf(worker).forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1)).add(worker)));
+                .forEach(worker -> filesOf(worker)
+                        .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1))
+                                .add(worker)));
     }
 
     /**
@@ -53,7 +55,7 @@ final class Leftovers {
         return held.entrySet().stream()
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
                 .sorted(Comparator.comparingInt(own -> filesOf(own.getKey()).size()))
-.sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
+                .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
                 .map(own -> new Holding.Copy(
                         leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()))
                 .toList();

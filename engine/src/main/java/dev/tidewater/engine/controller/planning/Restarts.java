@@ -34,8 +34,8 @@ final class Restarts {
     private final Debouncer<Term> arrivals;
     private final Set<Term> examined = new HashSet<>();
     private final Map<String, Long> returnedNanos = new HashMap<>();
-private long heldAfterPlan = -1;
-private long heldUntilNanos;
+    private long heldAfterPlan = -1;
+    private long heldUntilNanos;
 
     Restarts(
             LeaderContext context,

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.controller.placement;
 
-import dev.tidewater.engine.keyspace.Slice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,7 +85,8 @@ class StageBalancerTest {
         List<Holding> holdings = new ArrayList<>(onFiveWorkers());
         Holding plain = holdings.get(PARTITIONS);
         List<Holding.HotKey> hot = List.of(new Holding.HotKey(new Slice(1000, 1001), load));
-        holdings.set(PARTITIONS, new Holding(plain.range(), plain.owner(), plain.load(), hot, plain.bytes(), List.of()));
+        holdings.set(
+                PARTITIONS, new Holding(plain.range(), plain.owner(), plain.load(), hot, plain.bytes(), List.of()));
         return StageBalancer.balance(holdings, workers(5), IDS);
     }
 
