@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.planning;
 
+import java.util.stream.Collectors;
 import dev.tidewater.engine.controller.autoscale.Debouncer;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -36,6 +37,7 @@ final class JoinsAndLeaves {
     private final BiConsumer<Member, String> fence;
     private final Debouncer<Term> stops;
     private final Debouncer<Term> joins;
+private final Debouncer<Term> hurriedJoins;
     private final Map<Term, Long> toldToQuitNanos = new HashMap<>();
     private final long inheritedPlan;
     private boolean mayHaveInheritedAnIdleWorker = true;
@@ -60,7 +62,8 @@ final class JoinsAndLeaves {
         this.inheritedPlan = state.plan().number();
         Duration unit = context.settings().failureTimeout();
         this.stops = new Debouncer<>(unit, unit.multipliedBy(7));
-        this.joins = new Debouncer<>(unit.multipliedBy(2), unit.multipliedBy(20));
+        this.hurriedJoins = new Debouncer<>(unit.dividedBy(2), unit.multipliedBy(2));
+this.joins = new Debouncer<>(unit.multipliedBy(2), unit.multipliedBy(20));
     }
 
     void tick() {
@@ -116,7 +119,10 @@ final class JoinsAndLeaves {
     private void fillVacancies(List<Term> staying, boolean isWorthAPlan) {
         if (plans.isHurried() && !useAllWorkers) {
             List<Term> workers = candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
-            if (workers.size() > staying.size() && (workers.size() == candidates.wanted() || admissions.isQuiet())) {
+            // Spares that wake from a stall need no admission, but those that were fenced in it are just behind them.
+            Set<Term> spares = workers.stream().skip(staying.size()).collect(Collectors.toSet());
+            boolean isQuiet = hurriedJoins.isComplete(spares, false, context.nanos()) && admissions.isQuiet();
+            if (!spares.isEmpty() && (workers.size() == candidates.wanted() || isQuiet)) {
                 plans.enact(joined(workers), true);
             }
         } else if (isWorthAPlan) {

@@ -1,0 +1,26 @@
+# Restarts with the disk intact
+
+A worker that was killed and restarted at once got back only two thirds of its own keys, and 139% of its state was copied. After a restart of the whole job, the first worker
+back was given every key, and the plans that followed moved 224% of them.
+
+| how a plan learns what a disk holds | |
+| --- | --- |
+| Remember each id's ranges in the control log | Left. An id says nothing about its disk, which a pod may or may not keep |
+| The worker keeps a list of its ranges on its disk | Left. It needs a new stored file, and would not know that another owner has compacted those ranges since |
+| The worker reports a hash of each file's name while it has no ranges | Chosen. Names are unique for ever, the leader knows each range's files, and a new leader simply hears them again |
+
+Its weakness is that files are sparse, and Java cannot ask how much of one is there. Two neighbours can each have a part of the same file. Any flush since the cut tells them apart.
+
+On real processes, with four workers, 1.3 GiB of imported state, no load, and a store that answers in 30 to 80 ms:
+
+| | plans | copied |
+| --- | --- | --- |
+| One worker killed, and back after 19 s | 2 | Nothing by that worker, and it landed in 1.2 s. The survivors had fetched all of its state by then |
+| All four killed | 1 | 17%: two workers that had parts of one file were given each other's halves. The other two copied nothing. Such a tie now goes to the worker with fewer other files, which has not been rerun |
+
+**Survivors do not wait for a worker that may come back.** Until a failover has landed, every miss goes to the store. So they copy for as long as the worker is away,
+and the aim of copying 2% in all is met only by the worker that returns.
+
+**Workers that stall together also get one plan.** In `simulate --fleet 192`, half the fleet stalls, and a dozen workers are fenced. One worker then talked to 16 others.
+Two spares woke 100 ms before the fenced workers had joined again, so one plan overtook another. A plan that leaves vacancies now waits 0.75 s for more spares.
+Likewise a failover waits up to one heartbeat for workers that are about to be fenced too. That was our first guess at the cause, and it did not mend this.
