@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.planning;
 
-import java.util.stream.Collectors;
 import dev.tidewater.engine.controller.autoscale.Debouncer;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +37,7 @@ final class JoinsAndLeaves {
     private final BiConsumer<Member, String> fence;
     private final Debouncer<Term> stops;
     private final Debouncer<Term> joins;
-private final Debouncer<Term> hurriedJoins;
+    private final Debouncer<Term> hurriedJoins;
     private final Map<Term, Long> toldToQuitNanos = new HashMap<>();
     private final long inheritedPlan;
     private boolean mayHaveInheritedAnIdleWorker = true;
@@ -63,7 +63,7 @@ private final Debouncer<Term> hurriedJoins;
         Duration unit = context.settings().failureTimeout();
         this.stops = new Debouncer<>(unit, unit.multipliedBy(7));
         this.hurriedJoins = new Debouncer<>(unit.dividedBy(2), unit.multipliedBy(2));
-this.joins = new Debouncer<>(unit.multipliedBy(2), unit.multipliedBy(20));
+        this.joins = new Debouncer<>(unit.multipliedBy(2), unit.multipliedBy(20));
     }
 
     void tick() {
