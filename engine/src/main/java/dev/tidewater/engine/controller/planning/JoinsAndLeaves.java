@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,7 @@ final class JoinsAndLeaves {
     private final BiConsumer<Member, String> fence;
     private final Debouncer<Term> stops;
     private final Debouncer<Term> joins;
+    private final Debouncer<Term> hurriedJoins;
     private final Map<Term, Long> toldToQuitNanos = new HashMap<>();
     private final long inheritedPlan;
     private boolean mayHaveInheritedAnIdleWorker = true;
@@ -60,6 +62,7 @@ final class JoinsAndLeaves {
         this.inheritedPlan = state.plan().number();
         Duration unit = context.settings().failureTimeout();
         this.stops = new Debouncer<>(unit, unit.multipliedBy(7));
+        this.hurriedJoins = new Debouncer<>(unit.dividedBy(2), unit.multipliedBy(2));
         this.joins = new Debouncer<>(unit.multipliedBy(2), unit.multipliedBy(20));
     }
 
@@ -116,7 +119,10 @@ final class JoinsAndLeaves {
     private void fillVacancies(List<Term> staying, boolean isWorthAPlan) {
         if (plans.isHurried() && !useAllWorkers) {
             List<Term> workers = candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
-            if (workers.size() > staying.size() && (workers.size() == candidates.wanted() || admissions.isQuiet())) {
+            // Spares that wake from a stall need no admission, but those that were fenced in it are just behind them.
+            Set<Term> spares = workers.stream().skip(staying.size()).collect(Collectors.toSet());
+            boolean isQuiet = hurriedJoins.isComplete(spares, false, context.nanos()) && admissions.isQuiet();
+            if (!spares.isEmpty() && (workers.size() == candidates.wanted() || isQuiet)) {
                 plans.enact(joined(workers), true);
             }
         } else if (isWorthAPlan) {
@@ -130,8 +136,8 @@ final class JoinsAndLeaves {
             if (!workers.isEmpty()) {
                 plans.enact(joined(workers), true);
             }
-        } else if (restarts.areAllGone(staying)) {
-            // They are about to be fenced, and then one plan takes all the ranges.
+        } else if (restarts.areMoreFailing(staying)) {
+            // One plan will take all their ranges.
             return;
         } else if (staying.stream().allMatch(candidates::isOutdated)) {
             // None of them may take what newer code has held, so somebody else must, even if that makes one too many.
