@@ -77,6 +77,9 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Scaling by load without flapping](decisions/autoscaling.md)
 - [The console, and measuring for it](decisions/console.md)
 - [Finding stalls without being told](decisions/truthful-health.md), and [skipping one record](decisions/remedies.md)
+- [Moving again](decisions/moving-again.md)
+- [Plans by demand](decisions/plans-by-demand.md)
+- [Restarts with the disk intact](decisions/restarts.md)
 
 ## Evidence, and the bugs that it found
 - [A codec for any record](decisions/record-codec.md)
