@@ -8,7 +8,7 @@ One that stayed mute was tried again with real events after each ban.
 A miss stays open until anybody answers it. After about 50 ms it is read from the runs as well (`HedgedReads`). An old owner that times out is only pinged, and is asked again for all open misses when it answers.
 
 We did not hedge all overdue misses at once. A read of the store cannot be taken back, and most hesitations are pauses of a collector that end before it would.
-So four reads begin, and their number doubles every 20 ms. Nor did we shorten the timeout, since a timeout also ends the copy of the working set.
+So four reads begin, and their number doubles every 20 ms until the old owner answers anything. Nor did we shorten the timeout, since a timeout also ends the copy of the working set.
 
 We stopped the leaving worker of `bench moves-small --steps shrink` for 1 s with SIGSTOP, six seconds into the move. Each figure is one run.
 

@@ -10,7 +10,7 @@ import java.util.Deque;
  * Reads from the runs the misses that a source is slow to answer.
  *
  * <p>Most hesitations are a pause of the source's collector, and end before the store could answer. So the reads begin with the few oldest
- * misses, which hold up the range, and double for as long as some are overdue. The others wait here, and not in the store's queue, so that they
+ * misses, which hold up the range, and double for as long as no answer comes. The others wait here, and not in the store's queue, so that they
  * cost nothing once the source has answered.
  */
 final class HedgedReads {
@@ -49,7 +49,9 @@ final class HedgedReads {
         lookLater();
     }
 
+    /** A source that answers is only busy. Many reads of the store would then take the processor time that events are short of. */
     void onAnsweredAfter(long nanos) {
+        maxReads = MIN_READS;
         usualAnswerNanos += (Math.min(nanos, MAX_LOOKS * LOOK_NANOS) - usualAnswerNanos) / 8;
     }
 
@@ -77,7 +79,7 @@ final class HedgedReads {
         isLookDue = false;
         looks++;
         overdue.removeIf(miss -> !miss.isOpen());
-        maxReads = overdue.isEmpty() ? MIN_READS : Math.min(2 * Math.max(maxReads, reads), MAX_READS);
+        maxReads = overdue.isEmpty() ? MIN_READS : Math.min(2 * maxReads, MAX_READS);
         int patience = Math.clamp(USUAL_ANSWERS_TO_WAIT * usualAnswerNanos / LOOK_NANOS, MIN_LOOKS, MAX_LOOKS);
         while (!watched.isEmpty()
                 && (!watched.element().miss().isOpen()
