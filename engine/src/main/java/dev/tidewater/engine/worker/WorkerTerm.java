@@ -80,6 +80,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final MigrationSource departures;
     private final QueryHandler reads;
     private final ConnectionWarmupHandler greetings;
+    private final JobIdleness idleness;
     private final WatermarkEmitter marks;
     private final ProgressRounds progressRounds;
     private final SavepointHandler cuts;
@@ -176,7 +177,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
-        this.snapshots = new FlushScheduler(facilities, ranges.values());
+        StoreBacklog backlog = new StoreBacklog(facilities, guard::isTroubled);
+        this.snapshots = new FlushScheduler(facilities, ranges.values(), backlog);
         WorkingSetSaver workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
         this.departures = new MigrationSource(facilities, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(facilities, layout);
@@ -189,11 +191,12 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 facilities,
                 committer::restatement,
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
-        this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts);
-        this.progressRounds = new ProgressRounds(workshop, ranges.values(), link);
+        this.idleness = new JobIdleness(facilities, ranges.values(), link);
+        this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts, idleness);
+        this.progressRounds = new ProgressRounds(workshop, ranges.values(), link, idleness);
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
-                workshop, ranges.values(), snapshots, cuts, guard, scrubber, worker, parts::problems);
+                workshop, ranges.values(), snapshots, cuts, idleness, guard, scrubber, worker, parts::problems);
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
@@ -201,7 +204,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         parts.reporting(
                 () -> workshop.services().problem(facilities.admission().info().id()).stream()
                         .toList());
-        parts.onTick(this::tickRanges);
+        parts.onTick(this::tickRanges).reporting(backlog::problems);
         parts.onTick(committer.outputs()::tick);
         parts.onTick(inputs::watchEnds);
         parts.onTick(inputs.placements()::tick).reporting(inputs.placements()::problems);
@@ -258,6 +261,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             }
             case Message.Unchanged unchanged -> {
                 workshop.stages().onHeldRecords(unchanged.heldRecords());
+                idleness.onHeard(unchanged.idleUntilWatermark());
                 link.heardFrom(unchanged.controller());
             }
             case Message.Evicted(long nonce)
@@ -359,6 +363,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());
+        idleness.onAssignment();
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
@@ -460,6 +465,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             range.tick();
             bytesToMove += range.bytesToMove();
         }
+        facilities.pacer().onStoreReads(facilities.shelf().files().storeReads());
         facilities.pacer().tick(bytesToMove, workshop.committer().commitStalledNanos());
         snapshots.startDue(workshop.committer().counted());
         wake();

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import java.time.Duration;
 import java.util.Comparator;
@@ -20,12 +21,18 @@ import java.util.function.Supplier;
  * and not received.
  */
 public final class MigrationThrottle {
+    /**
+     * The size of a piece that is {@linkplain #chargeFor charged} once it exists. A chain of orders leaves hundreds of tiny spans, and
+     * a range may be stopped until it has them, so they must not count as a chunk each.
+     */
+    static final int UNKNOWN_BYTES = 0;
+
     /** A busy loop comes to its timers late, and the copy may make up for that much. */
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final double SECONDS_IN_FLIGHT = 0.02;
 
-    /** The move's pace must be within reach though sources are busy, and so slow to answer. */
+    /** The move's pace, and that of the briefs, must be within reach though sources are busy, and so slow to answer. */
     private static final double SECONDS_IN_FLIGHT_AT_PACE = 0.06;
 
     private static final int LEAST_PIECES_IN_FLIGHT = 2;
@@ -43,7 +50,7 @@ public final class MigrationThrottle {
         }
     }
 
-    private record Flight(long sinceNanos, int bytes) {}
+    private record Flight(CopyRank rank, long sinceNanos, int bytes) {}
 
     /** Asks a peer for a piece, and runs {@code ended} once, when no answer is on its way any more. */
     interface Ask {
@@ -63,7 +70,9 @@ public final class MigrationThrottle {
     private final Map<Long, Flight> flights = new HashMap<>();
     private LoadWindow window;
     private long nextSerial;
+    private long bytesLeft;
     private long storeReads;
+    private long prefetchTurns;
     private boolean scheduled;
     private long freeAtNanos;
     private long hurryUntilNanos;
@@ -100,7 +109,7 @@ public final class MigrationThrottle {
         leavesAtNanos = Optional.of(loop.nanos() + patience.toNanos());
     }
 
-    /** Whether a move's first seconds leave no time for work that can wait, such as merges and prefetches. */
+    /** Whether a move's first seconds leave no time for work that can wait, such as merges. */
     public boolean isPressed() {
         return pace.isInGrace(loop.nanos()) && !rate.hasTimeToSpare();
     }
@@ -111,6 +120,7 @@ public final class MigrationThrottle {
      */
     public void tick(long bytesToMove, long commitInFlightNanos) {
         leavesAtNanos.ifPresent(pace::onSourceLeaving);
+        bytesLeft = bytesToMove;
         pace.update(bytesToMove, loop.nanos());
         if (window.isOver()) {
             if (!commits.windowHasCommit() && commitInFlightNanos >= window.nanos()) {
@@ -121,6 +131,8 @@ public final class MigrationThrottle {
             window = new LoadWindow(loop);
         }
         flights.values().removeIf(flight -> loop.nanos() - flight.sinceNanos() > MAX_FLIGHT_NANOS);
+        prefetchTurns = Math.ceilDiv(
+                rate.prefetchesPerSecond() * settings.tickInterval().toNanos(), 1_000_000_000);
         rankAgain();
         giveOverdueAnswers();
         scheduleTurn();
@@ -130,12 +142,11 @@ public final class MigrationThrottle {
         return recentBytesPerSecond;
     }
 
-    boolean hasReserve() {
-        return rate.hasReserve();
+    boolean takePrefetchTurn() {
+        return prefetchTurns-- > 0;
     }
 
-    /** The size to assume for a piece whose own is not known beforehand. */
-    int usualBytes() {
+    private int usualBytes() {
         return settings.transferChunkBytes();
     }
 
@@ -157,6 +168,13 @@ public final class MigrationThrottle {
         hurryUntilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
     }
 
+    /** Whether all that is left would cost less than these misses at the store, of which each takes two reads or more. */
+    boolean isCheaperToCopy(int misses) {
+        return settings.transferBytesPerSecond() == 0
+                && bytesLeft > 0
+                && bytesLeft <= 2 * TransferRate.BYTES_PER_STORE_READ * misses;
+    }
+
     boolean isUnpaced(CopyRank rank) {
         return rank.kind() == CopyRank.Kind.LOST_WORKING_SET && loop.nanos() < hurryUntilNanos;
     }
@@ -170,13 +188,31 @@ public final class MigrationThrottle {
     void ask(Supplier<CopyRank> rank, int bytes, Ask ask) {
         long serial = nextSerial++;
         enqueue(new Turn(rank.get(), rank, serial, loop.nanos(), bytes, () -> {
-            flights.put(serial, new Flight(loop.nanos(), bytes));
+            flights.put(serial, new Flight(rank.get(), loop.nanos(), bytes == UNKNOWN_BYTES ? usualBytes() : bytes));
             ask.send(() -> {
                 flights.remove(serial);
                 scheduleTurn();
             });
         }));
         scheduleTurn();
+    }
+
+    void chargeFor(CopyRank rank, Response piece) {
+        charge(
+                rank,
+                switch (piece) {
+                    case Response.Sections span ->
+                        span.sections().stream()
+                                .mapToInt(section -> section.length)
+                                .sum();
+                    // Each piece but the last has cost a chunk's work, even if its search found few keys.
+                    case Response.WorkingSet keys when keys.nextPosition() >= 0 -> usualBytes();
+                    case Response.WorkingSet keys ->
+                        keys.packedKeys().stream()
+                                .mapToInt(key -> key.key().length + key.pages().length)
+                                .sum();
+                    default -> 0;
+                });
     }
 
     private void enqueue(Turn ask) {
@@ -201,17 +237,26 @@ public final class MigrationThrottle {
     }
 
     private PriorityQueue<Turn> nextQueue() {
-        boolean mayAsk = !asks.isEmpty() && hasRoomInFlight();
+        boolean mayAsk = !asks.isEmpty() && mayJoinFlights(asks.element().rank());
         return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
                 ? asks
                 : answers;
     }
 
-    private boolean hasRoomInFlight() {
+    private boolean mayJoinFlights(CopyRank rank) {
+        // A range asks for its briefs one piece after another. A lesser piece that slipped in between would hold up the
+        // next.
+        if (rank.compareTo(CopyRank.WORKING_SET) > 0
+                && flights.values().stream().anyMatch(flight -> flight.rank().equals(CopyRank.WORKING_SET))) {
+            return false;
+        }
+        double dueBytesPerSecond = rank.equals(CopyRank.WORKING_SET)
+                ? rate.bytesPerSecondOf(rank)
+                : Math.min(rate.bytesPerSecond(), pace.wanted());
         long bytes = flights.values().stream().mapToLong(Flight::bytes).sum();
         return bytes < (long) LEAST_PIECES_IN_FLIGHT * usualBytes()
                 || bytes < SECONDS_IN_FLIGHT * rate.bytesPerSecond()
-                || bytes < SECONDS_IN_FLIGHT_AT_PACE * Math.min(rate.bytesPerSecond(), pace.wanted());
+                || bytes < SECONDS_IN_FLIGHT_AT_PACE * dueBytesPerSecond;
     }
 
     private void takeTurn() {
@@ -224,13 +269,17 @@ public final class MigrationThrottle {
     }
 
     private void take(Turn turn) {
-        freeAtNanos =
-                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / rate.bytesPerSecond());
-        window.onTransferred(turn.bytes());
+        charge(turn.rank(), turn.bytes());
         if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
             window.onCopyAwaited();
         }
         turn.action().run();
+    }
+
+    private void charge(CopyRank rank, int bytes) {
+        freeAtNanos =
+                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecondOf(rank));
+        window.onTransferred(bytes);
     }
 
     /** An asker that waited any longer would take this node for dead, and send even its misses to the store. */

@@ -12,6 +12,8 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.Prefetches;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
@@ -31,6 +33,7 @@ public final class RangeState {
     private final TermContext facilities;
     private final RangeManifest lineage;
     private final RangeCache cache;
+    private final Prefetches prefetches;
     private final LsmMaintenance upkeep;
     private final Ancestry ancestry;
     private final Homecoming homecoming;
@@ -65,6 +68,8 @@ public final class RangeState {
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), this::load);
+        this.prefetches =
+                new Prefetches(cache, () -> local && facilities.pacer().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
                 facilities.ports(),
                 facilities.settings(),
@@ -144,10 +149,11 @@ public final class RangeState {
         return local || sources.predecessors().findAny().isPresent();
     }
 
-    /** Only from its own disk, and not while a move needs the time. A key asks again at each of its next calls. */
-    public boolean mayPrefetch() {
-        MigrationThrottle pacer = facilities.pacer();
-        return local && workingSet.isDone() && (workingSet.lacksReadAhead() ? pacer.hasReserve() : !pacer.isPressed());
+    /** Says where a key is about to walk. While the working set is on its way, that brings those pages more cheaply. */
+    public void prefetch(CachedKey key, List<byte[]> names) {
+        if (workingSet.isDone()) {
+            prefetches.add(key, names);
+        }
     }
 
     public boolean mustSaveInheritanceFirst() {
@@ -200,6 +206,11 @@ public final class RangeState {
         if (!cache.isTakingUp()) {
             ancestry.forgetIfNeedless();
         }
+        if (!local
+                && !isServed()
+                && facilities.pacer().isCheaperToCopy(facilities.runLoads().waitingForStore())) {
+            runs.awaitAll();
+        }
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
             facilities.pacer().hurryLostWorkingSets();
         }
@@ -210,6 +221,7 @@ public final class RangeState {
                 upkeep.dropWorkingSets();
             }
             runs.resume();
+            prefetches.catchUp();
             if (!facilities.pacer().isPressed()) {
                 upkeep.mergeIfDue();
             }
@@ -220,6 +232,7 @@ public final class RangeState {
     public void freeze() {
         frozen = true;
         upkeep.freeze();
+        prefetches.clear();
         workingSet.stop();
         restore.stop();
         runs.stop();

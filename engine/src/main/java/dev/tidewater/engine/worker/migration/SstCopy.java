@@ -65,6 +65,7 @@ final class SstCopy {
 
     private final List<LayerCopy> current = new ArrayList<>();
     private boolean stopped;
+    private boolean allAwaited;
     private long awaitedUntilNanos = Long.MIN_VALUE;
 
     /** As of the last {@link #resume}. */
@@ -83,8 +84,14 @@ final class SstCopy {
         awaitedUntilNanos = facilities.ports().loop().nanos() + AWAITED_NANOS;
     }
 
+    /** From now on every layer that comes from the store counts as a lost working set, for which misses wait. */
+    void awaitAll() {
+        allAwaited = true;
+    }
+
     void resume() {
         lastBytesLeft = bytesLeft();
+        allAwaited &= lastBytesLeft > 0;
         if (current.isEmpty()) {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
@@ -111,7 +118,7 @@ final class SstCopy {
         List.copyOf(current).forEach(LayerCopy::end);
     }
 
-    /** Whether a read does better to wait for what it is bringing from the store: the saved working set, or a few values. */
+    /** Whether a read does better to wait for what it is bringing from the store: the saved working set, a few values, or the little that is left. */
     boolean isAboutToHaveWorkingSet() {
         return problem().isEmpty() && current.stream().anyMatch(LayerCopy::isWorthWaitingFor);
     }
@@ -303,7 +310,8 @@ final class SstCopy {
         boolean isWorthWaitingFor() {
             long fewBytes = facilities.settings().snapshotJournalBytes() / 2;
             return isLostWorkingSet()
-                    && (restore.awaits(layer)
+                    && (allAwaited
+                            || restore.awaits(layer)
                             || (layer.run().family() == ColumnFamily.VALUES && layer.bytes() <= fewBytes));
         }
 
@@ -315,7 +323,7 @@ final class SstCopy {
         private boolean isLostWorkingSet() {
             long snapshotBytes = facilities.settings().snapshotJournalBytes();
             long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
-            return holder().isEmpty() && (layer.bytes() <= mostBytes || restore.awaits(layer));
+            return holder().isEmpty() && (allAwaited || layer.bytes() <= mostBytes || restore.awaits(layer));
         }
 
         private Optional<Source> holder() {
@@ -396,9 +404,7 @@ final class SstCopy {
         private void copyMore() {
             int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
-                copy(
-                        holder().isPresent() || isLostWorkingSet() ? toCopy.removeFirst() : nextForStore(),
-                        bytes -> List.of());
+                copy(holder().isPresent() ? toCopy.removeFirst() : nextForStore(), bytes -> List.of());
             }
             if (inFlight == 0) {
                 finish();
@@ -409,9 +415,11 @@ final class SstCopy {
         }
 
         private Extent nextForStore() {
-            long most = Math.min(
-                    facilities.pacer().recentBytesPerSecond() / REQUESTS_PER_SECOND,
-                    (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
+            long most = isLostWorkingSet()
+                    ? chunkBytes()
+                    : Math.min(
+                            facilities.pacer().recentBytesPerSecond() / REQUESTS_PER_SECOND,
+                            (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
             Extent piece = toCopy.removeFirst();
             while (!toCopy.isEmpty()
                     && toCopy.getFirst().position() == piece.position() + piece.length()

@@ -106,6 +106,36 @@ class SstCopyTest implements Tasks, Network {
     }
 
     @Test
+    void ofAFileThatTheDiskHasInPartOnlyTheRestIsSent() throws IOException {
+        SstFile run = runOfManyKeys();
+        finish(copyOf(new SstView(run, new Slice(0, Keys.HASH_LIMIT / 4 * 3)), 1));
+
+        SstCopy ofTheWhole = copyOf(new SstView(run, Slice.ALL), 1);
+        facilities.shelf().leftovers().add("run");
+        finish(ofTheWhole);
+
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(facilities.tally().movedBytes).isBetween(1L, run.size() / 3);
+    }
+
+    @Test
+    void missesWaitForEntriesFromTheStoreOnceTheyWouldCostMoreThanTheWholeCopy() throws IOException {
+        byte[] entry = new ByteWriter(16).write(NAME).write(KEY).toArray();
+        SstCopy copy = copyOf(new SstView(runOfOneCell(ColumnFamily.ENTRIES, entry), Slice.ALL), 0);
+        copy.resume();
+        facilities.pacer().tick(100 << 20, 0);
+        assertThat(copy.isAboutToHaveWorkingSet()).isFalse();
+        assertThat(facilities.pacer().isCheaperToCopy(20)).isFalse();
+        assertThat(facilities.pacer().isCheaperToCopy(200)).isTrue();
+
+        copy.awaitAll();
+        assertThat(copy.isAboutToHaveWorkingSet()).isTrue();
+
+        finish(copy);
+        assertThat(copy.isAboutToHaveWorkingSet()).isFalse();
+    }
+
+    @Test
     void theGoodPartOfAnOldFileIsNotOverwrittenFromADamagedStore() throws IOException {
         SstFile run = runOfManyKeys();
         SstView part = new SstView(run, new Slice(0, Keys.HASH_LIMIT / 2));
@@ -212,12 +242,16 @@ class SstCopyTest implements Tasks, Network {
     }
 
     private SstFile soundRun() throws IOException {
+        return runOfOneCell(ColumnFamily.VALUES, NAME);
+    }
+
+    private SstFile runOfOneCell(ColumnFamily family, byte[] name) throws IOException {
         CellWriter cells = new CellWriter();
-        cells.add(NAME, NAME.length, KEY, 0, 1);
+        cells.add(name, name.length, KEY, 0, 1);
         ByteWriter groups = new ByteWriter(64);
         Groups.write(groups, Keys.hash(KEY), KEY, cells);
         SstFile run = new SstFiles(sourceDisk, store, 1024, 0)
-                .fold("run", ColumnFamily.VALUES, Slice.ALL, List.of(groups.toArray()))
+                .fold("run", family, Slice.ALL, List.of(groups.toArray()))
                 .orElseThrow();
         store.upload("run", sourceDisk, run.size());
         return run;
