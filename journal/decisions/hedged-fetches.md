@@ -16,6 +16,11 @@ We stopped the leaving worker of `bench moves-small --steps shrink` for 1 s with
 | --- | --- |
 | without hedging, with the store on a local disk | 861 |
 | with it | 129 |
+| with it, `--slow-s3 --bursts 10` | 420 |
+
+A burst makes a few loads in a row, and each then takes several of the store's round trips. Two more runs with the slow store lost over 40% of their processor time to the host.
+One added 79 ms to a steady p99 of 841. The other added 2,919 ms as the move began, before the pause, and we do not know whether hedging had a part in that.
+All these runs came before the rule that an answer stops the doubling.
 
 A hedge needs the range's spans, which come from the old owner in the first moments of a move. If it pauses just then, misses still wait for the timeout.
 
