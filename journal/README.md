@@ -68,6 +68,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Bursts over cold state](decisions/bursts-over-cold-state.md)
 - [Hedged fetches](decisions/hedged-fetches.md)
 - [Reading a whole history](decisions/whole-histories.md)
+- [Steering a copy by why events wait](decisions/steering-a-copy.md)
+- [A new owner's first seconds](decisions/first-seconds.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
@@ -75,6 +77,9 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Scaling by load without flapping](decisions/autoscaling.md)
 - [The console, and measuring for it](decisions/console.md)
 - [Finding stalls without being told](decisions/truthful-health.md), and [skipping one record](decisions/remedies.md)
+- [Moving again](decisions/moving-again.md)
+- [Plans by demand](decisions/plans-by-demand.md)
+- [Restarts with the disk intact](decisions/restarts.md)
 
 ## Evidence, and the bugs that it found
 - [A codec for any record](decisions/record-codec.md)

@@ -206,6 +206,11 @@ public final class RangeState {
         if (!cache.isTakingUp()) {
             ancestry.forgetIfNeedless();
         }
+        if (!local
+                && !isServed()
+                && facilities.pacer().isCheaperToCopy(facilities.runLoads().waitingForStore())) {
+            runs.awaitAll();
+        }
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
             facilities.pacer().hurryLostWorkingSets();
         }
