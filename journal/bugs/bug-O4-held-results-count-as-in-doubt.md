@@ -1,6 +1,6 @@
 # O4. Results that were only held back count as in doubt
 
-**Open.** `resume-output --skip` can give up results that were never sent. It says how many before the operator confirms.
+**Fixed.** `resume-output --skip` could give up results that were never sent. It said how many before the operator confirmed.
 
 ## How it showed
 `RecreatedOutputIT` timed out once in its last round, on crowded cores. The output had been deleted, `w1` killed, and the output created again.
@@ -14,16 +14,17 @@
 | 58 | The test skips again. It then waits in vain for each key's last result |
 
 ## Cause
-A finisher assumes that its term may have sent every record that the journal does not show to be published (`SentRecords.sentThrough`).
-Before [holds](../../docs/protocol/stalled-outputs.md), those were the records of a few commits. Now they can be all that a term has held back.
+A finisher assumed that its term may have sent every record that the journal does not show to be published (`SentRecords.sentThrough`).
+Before [holds](../../docs/protocol/stalled-outputs.md), those were the records of a few commits. With holds they could be all that a term has held back.
 The first of them has a floor in the deleted topic, so no search can clear any of them.
 
-## What would fix it
-The finisher must know that a record was never sent. It does know that for a partition with no floor: the journal says so, and the term sends only after a commit that takes this back.
-A hold could be journaled and ended in the same way, at the price of one commit at its end. That changes the protocol, so `holds.pml` must change first.
+## Fix
+The journal [says which held records are unsent](../../docs/protocol/stalled-outputs.md#held-records-are-not-in-doubt). That costs a long hold two restating commits, and a short one nothing.
+`StalledPartitionRemediesTest.resultsThatAFencedSuccessorHadOnlyHeldBackAreNotInDoubt` fails without it.
+
+Held records can still be in doubt if the term is fenced in the hold's first 0.4 s, just after its end, or while an earlier record of its own is unacknowledged.
+So can they if the partition loses its evidence again after the finisher has found its floor.
 
 Two cheaper ways were considered and not built.
 - **Trust a hold that the control log still lists at the fence.** A worker can learn from a handover that a hold has ended before the log has that, so it may have sent the records.
 - **Leave a worker out of a skip while it holds results back.** The same loss then follows if the skip comes just after the hold has ended, or if the worker dies.
-
-The test is unchanged, and fails whenever its timing is as above.

@@ -7,7 +7,7 @@ A tester who wrote none of these changes tried to break them. Everything ran on 
 | --- | --- | --- |
 | `RandomStateTest`, seeds 3 and 6 | Ranges stood still for over 600 simulated seconds | Fixed; see [below](#tiny-spans) |
 | `chaos --seed 77001` on `e85a3c54`, 150 s, 300 events/s, with reassignments, a deposed broker, and compacted, purged and expired outputs | All 110,737 events were right through 18 faults. P7 failed: four ranges at rest kept 87 files on disks and 78 in the store, where 64 are allowed | **Open.** The run had 15 splits and merges. Compaction limits the depth of layers, and never merges those that lie side by side, as was so in `f82a90be`. That is the likely cause, but it is not proved |
-| `RecreatedOutputIT`, once in CI | A skip gave up results that had only been held back | **Open**, as [O4](../bugs/bug-O4-held-results-count-as-in-doubt.md) |
+| `RecreatedOutputIT`, once in CI | A skip gave up results that had only been held back | Fixed, as [O4](../bugs/bug-O4-held-results-count-as-in-doubt.md) |
 | Five joins in one job, through a grow, a pause, an outage of 7 s and a shrink | Of 13,040 events each, `joinAsOf` and a `join` with a transactional table got all right. A `join` with an aggregated table gave 2 a later row, during the pause | Probably the rule for events with old timestamps, which cannot tell them from events that their sender held up. A second run did not repeat it |
 | The same run | With `inTimeOrder()` before the stream, 797 events got the row of the time when their timer fired. With it before the table, 367 missed a change that was still held | By design |
 | That second run, with two joins | 36 of 44,320 events got a later row. All were among the job's first | A job counts as new until it has noticed its stream's first record |
@@ -42,7 +42,7 @@ So two nodes waited for each other until their answers were overdue.
 | A grown table | 20,000 of 20,000. Grown twice, with tombstones: 6,000 of 6,000. Written by `CRC32` as well: refused, naming that hash |
 | A change of leader in a table's load | The deleted row is gone |
 | An unknown Avro id, `Long` to `long`, a narrowing import, `--all-late`, `noexec`, K23 with a real socket, 3,000 keys of 200 kB | Each as the changelog says |
-| `RandomStateTest` | Seeds 1 to 80 |
+| `RandomStateTest` | Seeds 1 to 130 |
 | `simulate`, from seed 5000 | 16 each of `LEDGER` and `WORKING_SETS` |
 | `simulate` on `5817c8e7`, from seed 7000 | 12 each of `STALLS`, `OUTPUT_IDS` and `JOINS` |
 | 20 planted bugs of joins, codecs, stalls and tokens | All caught, by seed 12 at the latest or by their scripted tests |

@@ -21,14 +21,15 @@ public record BacklogNotes(
         @Field(2) List<Release> releases,
         @Field(3) List<Long> carriedFrom,
         @Field(4) List<LateFloor> floors,
-        @Field(5) Optional<Published> published) {
+        @Field(5) Optional<Published> published,
+        @Field(value = 360, optional = true) List<Unsent> unsent) {
 
     public static final BacklogNotes NONE =
-            new BacklogNotes(List.of(), List.of(), List.of(), List.of(), Optional.empty());
+            new BacklogNotes(List.of(), List.of(), List.of(), List.of(), Optional.empty(), List.of());
 
     /** @param origins for each batch that is carried, the commit that it began in */
     public BacklogNotes carrying(List<Long> origins) {
-        return new BacklogNotes(holds, releases, holds.isEmpty() ? List.of() : origins, floors, published);
+        return new BacklogNotes(holds, releases, holds.isEmpty() ? List.of() : origins, floors, published, unsent);
     }
 
     /** The term's outputs from a commit on may go to a partition only once it has all those of another term's epoch. */
@@ -40,6 +41,10 @@ public record BacklogNotes(
     /** @param floor if it is present, it holds for all the term's records for the partition, which may be sent once this commit counts */
     public record LateFloor(
             @Field(1) Partition partition, @Field(2) Optional<Position> floor) {}
+
+    /** The partition has acknowledged the term's records before a sequence. No other is sent until a commit restates without this. */
+    public record Unsent(
+            @Field(1) Partition partition, @Field(2) long fromSequence) {}
 
     /** All partitions but a few have the outputs up to a commit. */
     public record Published(

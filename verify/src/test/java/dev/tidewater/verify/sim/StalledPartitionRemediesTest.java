@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
@@ -42,6 +43,51 @@ class StalledPartitionRemediesTest extends StagedStall {
         assertThat(problems()).anyMatch(problem -> problem.contains("resume-output --topic counts"));
 
         resend();
+
+        assertEveryCountOnceAndInOrder();
+    }
+
+    @Test
+    void resultsThatAFencedSuccessorHadOnlyHeldBackAreNotInDoubt() {
+        startUnderLoad();
+        failOverIntoADoubt(false);
+        loseTheEvidence();
+        restartTheOwner();
+        restart(cluster.controllers());
+        pass(20);
+
+        resend();
+
+        assertEveryCountOnceAndInOrder();
+    }
+
+    /** The range goes away and comes back. Its first results then come out, while the later ones wait for a dead worker's. */
+    @Test
+    void resultsThatAFencedSuccessorHadPublishedBeforeItsHoldAreNotSentAgain() {
+        startUnderLoad();
+        order(new Command.Rescale(1));
+        pass(5);
+        cluster.ensureWorkers(3);
+        pass(2);
+        Machine first = owner();
+        // A second stalled partition keeps the journal from showing any commit as published.
+        Runnable otherEnd = cluster.kafka().stalls().fail(new Partition(OUTPUT, PARTITIONS - 1));
+        Runnable end = cluster.kafka().stalls().fail(STALLED);
+        for (int workers : List.of(2, 1)) {
+            pass(1);
+            order(new Command.Rescale(workers));
+        }
+        pass(2);
+        assertThat(owner()).isSameAs(first);
+        cluster.machines().stream().filter(machine -> machine != first).forEach(Machine::kill);
+        end.run();
+        pass(2);
+
+        loseTheEvidence();
+        first.kill();
+        otherEnd.run();
+        cluster.machines().forEach(cluster::boot);
+        pass(30);
 
         assertEveryCountOnceAndInOrder();
     }
@@ -192,6 +238,12 @@ class StalledPartitionRemediesTest extends StagedStall {
                     .partitions(Cluster.TOPICS.journal())
                     .forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
         }
+        loseTheEvidence();
+        end.run();
+        pass(15);
+    }
+
+    private void loseTheEvidence() {
         SimPartition partition = cluster.kafka().partitions(OUTPUT).get(STALLED.index());
         partition.produce(
                 List.of(new Entry(null, new byte[1], List.of())),
@@ -199,8 +251,6 @@ class StalledPartitionRemediesTest extends StagedStall {
                 0);
         partition.trim(partition.extent().end());
         partition.rebuildFromRecords();
-        end.run();
-        pass(15);
     }
 
     private void resend() {

@@ -260,6 +260,7 @@ public final class OutputRecovery {
             return false;
         }
         if (isPublished(each)
+                || holds.precedesUnsent(batch)
                 || batch.endSequence() <= remainder.nextSequence
                 || remainder.endSequence - batch.endSequence() >= MAX_UNPUBLISHED_RECORDS) {
             return true;

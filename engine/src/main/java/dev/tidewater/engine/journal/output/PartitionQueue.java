@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -51,6 +52,13 @@ final class PartitionQueue {
 
     boolean holdsAny() {
         return !held.isEmpty();
+    }
+
+    /** The first batch that is held, if all before it are published. */
+    Optional<Publisher.Carried> heldHead() {
+        return Optional.ofNullable(held.peekFirst())
+                .filter(_ -> passed.isEmpty())
+                .map(entry -> new Publisher.Carried(entry.commit(), entry.batch()));
     }
 
     /** For batches that were committed with none. Nobody may have sent any of them. */

@@ -156,6 +156,13 @@ public final class Publisher {
         });
     }
 
+    /** The next batch of each partition that waits only for a hold. */
+    public List<Carried> heldHeads() {
+        return queues.values().stream()
+                .flatMap(queue -> queue.heldHead().stream())
+                .toList();
+    }
+
     /** Gives a floor to a partition's batches, all of which must have been held. */
     public void setFloor(Partition partition, Position floor) {
         queueOf(partition).setFloor(floor);

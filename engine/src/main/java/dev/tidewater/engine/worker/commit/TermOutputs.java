@@ -43,6 +43,9 @@ public final class TermOutputs {
     /** Whoever owes the results reports the cause first. */
     private static final int TIMEOUTS_TO_REPORT_A_HOLD = 4;
 
+    /** Held records are journaled as unsent after this part of a failure timeout. An ordinary move's hold ends sooner, and costs no commit. */
+    private static final int PART_OF_TIMEOUT_TO_NOTE_UNSENT = 4;
+
     /**
      * What it needs of its term.
      *
@@ -57,6 +60,7 @@ public final class TermOutputs {
     private final Publisher publisher;
     private final InheritedOutputs inherited;
     private final LateFloors lateFloors;
+    private final UnsentOutputs unsent;
     private final OutputScope scope;
     private final Releases releases;
     private final OutputBackpressure backpressure;
@@ -86,14 +90,16 @@ public final class TermOutputs {
                 });
         publisher.receipts().watch(timeout.multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
         new DuplicateMonitor(ports, publisher.copies()).start(timeout.multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
-        this.inherited = new InheritedOutputs(ports, context.admission().term(), publisher::onHoldsNarrowed);
+        this.inherited = new InheritedOutputs(ports, context.admission().term(), this::onHoldsNarrowed);
+        this.unsent = new UnsentOutputs(publisher, inherited, host.restateNow());
         this.lateFloors = new LateFloors(watch, publisher, ports.witness(), host.restateNow());
         this.scope = new OutputScope(ports.witness(), host.reportSoon(), publisher::onHoldsNarrowed);
         this.releases = new Releases(context, ranges, publisher, inherited, this::mayLeaveOutputs, host.reportSoon());
         this.backpressure = new OutputBackpressure(publisher, draft, commitSize, ports.witness());
         draft.learnFullPartitionsFrom(backpressure::isFull);
-        publisher.holdFrom(partition ->
-                lateFloors.holds(partition) || scope.holds(partition) ? 0 : inherited.firstHeldCommit(partition));
+        publisher.holdFrom(partition -> lateFloors.holds(partition) || unsent.holds(partition) || scope.holds(partition)
+                ? 0
+                : inherited.firstHeldCommit(partition));
     }
 
     public InheritedOutputs inherited() {
@@ -119,6 +125,7 @@ public final class TermOutputs {
 
     public void tick() {
         releases.advance();
+        unsent.note(inherited.heldFor(context.settings().failureTimeout().dividedBy(PART_OF_TIMEOUT_TO_NOTE_UNSENT)));
     }
 
     /** Runs an action once the outputs of all commits that count by now are in their topics, and those that its ranges inherited. */
@@ -248,7 +255,8 @@ public final class TermOutputs {
                 holds.isEmpty() ? List.of() : releases.forJournal(),
                 List.of(),
                 lateFloors.takeForCommit(),
-                published);
+                published,
+                unsent.takeForCommit());
         return Optional.of(notes).filter(_ -> !notes.equals(BacklogNotes.NONE));
     }
 
@@ -265,10 +273,16 @@ public final class TermOutputs {
 
     void onCounted(Commit commit) {
         lateFloors.onCounted();
+        unsent.onCounted();
         publisher.add(commit);
         if (commit.restatement().isPresent()) {
             releases.onCounted(commit.number());
         }
+    }
+
+    private void onHoldsNarrowed() {
+        unsent.onHoldsNarrowed();
+        publisher.onHoldsNarrowed();
     }
 
     private long publishedThrough() {

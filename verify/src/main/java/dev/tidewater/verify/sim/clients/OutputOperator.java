@@ -8,7 +8,12 @@ import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +22,9 @@ import org.slf4j.LoggerFactory;
 public final class OutputOperator {
     private static final Logger LOG = LoggerFactory.getLogger(OutputOperator.class);
 
+    private static final Pattern REPEAT = Pattern.compile("offsets \\d+ to \\d+ of (\\S+)-\\d+");
+
+    private final Set<String> resentTopics = new HashSet<>();
     private final World world;
     private final Dice dice;
     private final Operator operator;
@@ -38,7 +46,7 @@ public final class OutputOperator {
                     follow(partition.substring(0, partition.lastIndexOf('-')), recordIsRefused);
                 }
             }
-            if (operator.status().stream().anyMatch(job -> job.has(OutputProblem.OUTPUT_TAIL_LOST))) {
+            if (operator.status().stream().anyMatch(job -> job.has(OutputProblem.OUTPUT_TAIL_LOST) || job.problems().stream().anyMatch(this::isOfOwnResends))) {
                 operator.client().remedy(new Remedy.AcceptLoss(), true, answer -> LOG.info("accepted: {}", answer));
             }
             start();
@@ -55,6 +63,17 @@ public final class OutputOperator {
         }
         boolean skip = recordIsRefused || dice.chance(0.4);
         Remedy remedy = new Remedy.ResumeOutput(topic, Optional.empty(), skip, Optional.empty());
-        operator.client().remedy(remedy, dice.chance(0.8), answer -> LOG.info("{}: {}", remedy, answer));
+        operator.client().remedy(remedy, dice.chance(0.8), answer -> {
+            LOG.info("{}: {}", remedy, answer);
+            if (!skip && answer instanceof Result.Ok<RemedyAnswer>(RemedyAnswer given) && given.kind() == RemedyAnswer.Kind.APPLIED) {
+                resentTopics.add(topic);
+            }
+        });
+    }
+
+    /** The job may find a repeat that this operator has ordered. A report of one in any other topic stays, and fails the run. */
+    private boolean isOfOwnResends(Problem problem) {
+        List<String> topics = REPEAT.matcher(problem.text()).results().map(found -> found.group(1)).toList();
+        return problem.is(OutputProblem.RESULTS_REPEATED) && !topics.isEmpty() && resentTopics.containsAll(topics);
     }
 }
