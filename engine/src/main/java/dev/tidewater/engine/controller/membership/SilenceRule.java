@@ -30,6 +30,12 @@ final class SilenceRule {
     /** When this leader last heard fewer than half the workers. */
     private long deafNanos = Long.MIN_VALUE;
 
+    private boolean hearsHalf;
+    private long tickedNanos = Long.MIN_VALUE;
+
+    /** Since when this leader has run without a pause. Taking over is one, in which heartbeats only queue up. */
+    private long awakeNanos;
+
     SilenceRule(LeaderContext context, HeartbeatTracker roster, BooleanSupplier storeAnswers) {
         this.context = context;
         this.roster = roster;
@@ -44,7 +50,12 @@ final class SilenceRule {
                 .map(member -> roster.of(member.term()))
                 .filter(presence -> now - presence.heardNanos < presence.timeoutNanos / 3)
                 .count();
-        if (2 * lively < alive.size()) {
+        if (tickedNanos < now - context.settings().heartbeatInterval().toNanos()) {
+            awakeNanos = now;
+        }
+        tickedNanos = now;
+        hearsHalf = 2 * lively >= alive.size();
+        if (!hearsHalf && now - awakeNanos > context.failureTimeoutNanos() / 3) {
             deafNanos = now;
         }
     }
@@ -53,6 +64,7 @@ final class SilenceRule {
         HeartbeatTracker.Presence presence = roster.of(member.term());
         // When a cut of the leader's own ends, workers are heard again one after another.
         return roster.knockAt(member).findsNobody()
+                && hearsHalf
                 && deafNanos < presence.heardNanos
                 && (extraNanos(now) == 0 || now - presence.heardNanos >= presence.timeoutNanos);
     }

@@ -1,0 +1,32 @@
+# Leaving a slow machine
+
+## The problem
+With real processes behind links of their own, the released build stayed right through every trouble below, but waited for as long as it lasted, with a spare idle.
+A worker with a tenth of its processor was 16.5 s behind after 30 s, and one whose link was 200 ms late waited 7 to 9 s. `status` called both healthy,
+because it divided a worker's whole lag by its whole rate.
+
+## Health
+A range's age is now the time since an end of its partition was first seen beyond its committed offset. Record timestamps were the simpler choice, but a backfill or a
+sender's clock would then make a job ill. The controller keeps the sightings, so a move does not make a backlog young again.
+
+## What to judge a machine by
+Only the last of these was built. The others fail on paper.
+
+| option | why not |
+| --- | --- |
+| its events' age beside its peers' | A hot key, a new owner and a billing run all stand out in the same way, and moving them helps nobody. |
+| the times of its real disk calls and requests | They grow with the load. Background threads have a low priority, so on a busy core a disk call seems to take as long as the thread waited. |
+| the engine's time off the processor | A job that blocks, and a JVM that compiles or collects, look like theft. |
+| pinging every broker from every worker | At 320 workers and 24 brokers that is 30,000 requests a second. |
+| **probes of fixed cost, with late events only as the trigger** | A spare can run them too, so probation needs nothing more. |
+
+A broker is pinged only if no ordinary call was answered quickly. The worker is fenced and not drained: a drain that was ordered after 2 s left waits of 4.3 to 8.3 s, since it goes through the sick machine.
+
+## Wrong guesses
+- Probation was 30 s, doubling to 32 minutes. Seed 8 of the simulator then found a job that stayed short of a sound worker long after its last fault. It is now 9 s, doubling to 144 s.
+- The ping and the keep-alive of idle sockets are the same Kafka request, and the keep-alive's code swallowed both answers. Idle spares then went on probation.
+  The simulator has no sockets and could not see that. `KafkaLogIT` does now.
+
+## What it misses
+A link that only loses packets has quick round trips at best, so it passes. While most peers' events are late too, nobody is left, even a machine that really is slow.
+[The measurements](../../bench/sick/README.md#figures) are with the benchmark.
