@@ -27,10 +27,12 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -48,7 +50,10 @@ abstract class StagedFleet {
     final Cluster cluster;
     final Operator operator;
 
-    /** Every key gets an event in each round. */
+    /** They get no event until the load ends, so their counts must be kept for long. */
+    final Set<String> quietKeys = new HashSet<>();
+
+    /** Every other key gets an event in each round. */
     long roundNanos = 100 * MILLIS;
 
     /** How long each event keeps its worker busy. */
@@ -111,6 +116,7 @@ abstract class StagedFleet {
     /** Ends the load. */
     void assertEveryEventIsAnswered() {
         sending = false;
+        quietKeys.stream().sorted().forEach(key -> send(key, 1));
         world.timeline().runUntil(() -> unansweredNanos.values().stream().allMatch(Deque::isEmpty), 60 * SECONDS);
         assertThat(unansweredNanos.values())
                 .as("with the problems %s", problems())
@@ -191,7 +197,9 @@ abstract class StagedFleet {
 
     private void sendRounds() {
         if (sending) {
-            unansweredNanos.keySet().forEach(key -> send(key, key.equals(HOT_KEY) ? 1 + hotEventsPerRound : 1));
+            unansweredNanos.keySet().stream()
+                    .filter(key -> !quietKeys.contains(key))
+                    .forEach(key -> send(key, key.equals(HOT_KEY) ? 1 + hotEventsPerRound : 1));
             world.timeline().after(roundNanos, this::sendRounds);
         }
     }

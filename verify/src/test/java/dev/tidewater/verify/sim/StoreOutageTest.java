@@ -32,7 +32,12 @@ class StoreOutageTest extends StagedFleet {
     void loseTheStore() {
         startUnderLoad(2, 1);
         mendTheStore = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
-        pass(25);
+        // Each spill comes to have the last count of some key.
+        for (int key = 1; key <= 12; key++) {
+            pass(2);
+            quietKeys.add("k" + key);
+        }
+        pass(2);
     }
 
     @Test
@@ -50,6 +55,7 @@ class StoreOutageTest extends StagedFleet {
 
     @Test
     void processingWaitsOnceTheBudgetIsUsed() {
+        quietKeys.clear();
         pass(60);
 
         awaitProblem(StoreProblem.STORE_BACKLOG, "has used all of store-outage-bytes");

@@ -235,7 +235,7 @@ public final class StoreAudit {
         Problem first = alike.getFirst();
         return first.withText("on " + first.subject()
                 + (alike.size() == 1 ? "" : " and " + (alike.size() - 1) + " more") + ", " + first.text()
-                + ". A worker that cannot save snapshots stops when it has journaled twice snapshot-journal-bytes");
+                + ". A worker that cannot save snapshots stops when it has changed store-outage-bytes");
     }
 
     private Optional<Problem> describeDamage() {

@@ -26,7 +26,7 @@ final class SpanCopy {
         void save(List<LsmMaintenance.Inherited> oldest, Runnable then);
     }
 
-    /** No term leaves much more than twice snapshot-journal-bytes. */
+    /** One span of each of a term's epochs is seldom more than twice snapshot-journal-bytes in all. */
     private static final int TERMS_AT_ONCE = 4;
 
     private final TermContext facilities;
