@@ -22,7 +22,7 @@ final class TransferRate {
      * A miss at the store takes as much processor time as the download of this much, and only the copy ends such misses. So the copy
      * gets at least the time that they do. See journal/decisions/reading-the-store.md.
      */
-    private static final double BYTES_PER_STORE_READ = 512 << 10;
+    static final double BYTES_PER_STORE_READ = 512 << 10;
 
     private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
     private static final double YIELD = 0.5;
