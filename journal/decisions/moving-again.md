@@ -14,6 +14,8 @@ found its files there, but its warm cache on that very worker was dropped.
 
 A plan's cost is the state that ends away from its bytes, plus a quarter of the state that changes owner. The quarter is a guess. Any weight under 1 sends all home when it can.
 
+With 960 partitions, planning 600 → 960 workers takes 36 to 70 ms of thread time. An order for 780 that overtakes it takes 120 to 210 ms (three runs each, the first in a cold JVM).
+
 ## The cache that was left behind
 | option | |
 | --- | --- |

@@ -17,7 +17,8 @@ Only the chosen options were built; the other figures in the table are calculate
 | measured | |
 | --- | --- |
 | Simulated, 2 → 10 workers at 3.2 times capacity (`OverloadTest`) | The backlog was gone in 13.8 s, against 12.3 s for an even plan with no handover |
-| Real processes, one key with 40% of the events and more than a worker can do | Within 13 s it had a range one hash wide and a worker to itself. The other workers' lag stayed at about 1,000 events or less while its own passed 10,000 |
+| Real processes, one key with 40% of the events and more than a worker can do | Within 13 s it had a range one hash wide and a worker to itself. The other keys' p99 was still 3 to 12 s, against the key's 24 to 38 s. The cores were shared with builds, and the other workers too fell below their arrivals for a while |
+| Real processes, 2 → 6 workers at twice capacity, on the same busy cores | The backlog was gone in 119 s, with all six busy for most of that. Their speed varied twofold, so there is no even plan to compare with |
 
 ## A wrong guess
 *Any worker that is behind and has more than its share is worth a plan.* On a machine that lost a quarter of its processor time, a grow from 2 to 6 was followed by two
