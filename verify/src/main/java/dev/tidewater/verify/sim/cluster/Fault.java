@@ -56,6 +56,8 @@ public enum Fault {
     /** One machine is denied the processor, has a slow or hung disk, or reaches some brokers late or not at all. */
     SLOW_MACHINE,
     DISK_FULL,
+    /** A disk has room for only a part of what it holds, or for none. */
+    DISK_TOO_SMALL,
     FLAKY_DISKS,
     FLIP_LOCAL_BITS,
     SLOW_TASKS,
