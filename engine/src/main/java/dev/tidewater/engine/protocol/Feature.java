@@ -52,6 +52,9 @@ public enum Feature {
     /** A job knows when it was created, so that its fencing tokens follow those of earlier jobs. */
     CREATION_TIME(1),
 
+    /** A savepoint keeps its ranges' layers as they are, and shares their files with the job's other savepoints. */
+    INCREMENTAL_SAVEPOINTS(1),
+
     /** A handover names the keys that were changed since earlier owners froze their copies. */
     WRITTEN_KEYS(1),
 

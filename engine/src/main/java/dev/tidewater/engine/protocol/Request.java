@@ -8,6 +8,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
@@ -115,10 +116,19 @@ public sealed interface Request {
     @Case(9)
     record Resume(@Field(1) long attempt) implements Request {}
 
-    /** All that a worker is to copy. Answered at once with {@link Response.PartsCopied}. */
+    /**
+     * All that a worker is to copy. Answered at once with {@link Response.PartsCopied}.
+     *
+     * @param incremental whether the savepoint has joined the pool of its job
+     * @param pooled the copies that the pool already has of the parts' files
+     */
     @Case(10)
     record CopyParts(
-            @Field(1) SavepointId savepoint, @Field(2) List<Checkpoint> parts) implements Request {}
+            @Field(1) SavepointId savepoint,
+            @Field(2) List<Checkpoint> parts,
+            @Field(value = 370, optional = true) boolean incremental,
+            @Field(371) List<SstFile> pooled)
+            implements Request {}
 
     /** Requests to the controller. */
     sealed interface OfController extends Request {}

@@ -8,6 +8,7 @@ import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import dev.tidewater.engine.worker.lsm.ManifestRewrite;
+import dev.tidewater.engine.worker.lsm.PoolCopies;
 import dev.tidewater.engine.worker.migration.TermContext;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,8 +55,13 @@ final class PartCopies {
         keepOnly(request.parts().stream()
                 .map(part -> new Name(request.savepoint(), part.epoch()))
                 .collect(Collectors.toSet()));
+        PoolCopies pool = new PoolCopies(
+                facilities.ports(),
+                () -> facilities.shelf().newName(request.savepoint().instanceInPool()));
+        pool.addAll(request.pooled());
+        Optional<PoolCopies> shared = Optional.of(pool).filter(_ -> request.incremental());
         for (Checkpoint source : request.parts()) {
-            parts.computeIfAbsent(new Name(request.savepoint(), source.epoch()), name -> begin(name, source));
+            parts.computeIfAbsent(new Name(request.savepoint(), source.epoch()), name -> begin(name, source, shared));
         }
         copyNext();
         return new Response.PartsCopied(
@@ -76,13 +82,16 @@ final class PartCopies {
     }
 
     /** The spans of all parts are asked for together, so that they share one pass over each journal. */
-    private Part begin(Name name, Checkpoint source) {
+    private Part begin(Name name, Checkpoint source, Optional<PoolCopies> pool) {
         Part part = new Part(
                 new ManifestRewrite(
                         facilities.ports().loop(),
                         facilities.shelf(),
-                        name.savepoint().instance(),
-                        source),
+                        pool.isPresent()
+                                ? name.savepoint().instanceInPool()
+                                : name.savepoint().instance(),
+                        source,
+                        pool),
                 source.spans().size());
         for (int i = 0; i < part.spanCount; i++) {
             int index = i;

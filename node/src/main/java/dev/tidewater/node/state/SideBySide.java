@@ -10,7 +10,7 @@ import java.util.concurrent.Executors;
 
 /** Works on many files of a store at once, since each request spends most of its time waiting. */
 final class SideBySide {
-    private static final int THREADS = 32;
+    private static final int THREADS = 12;
 
     interface Work<T, R> {
         R on(T item) throws IOException;

@@ -11,8 +11,7 @@ import dev.tidewater.engine.storage.savepoint.SavedPositions;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.Damage;
-import dev.tidewater.engine.storage.sst.SstVerifier;
-import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.WholeFileCheck;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.importing.ImportedShards;
 import dev.tidewater.node.problem.ProblemException;
@@ -95,7 +94,7 @@ public final class StoredSavepoints {
     /** Reads all of it. Throws a {@link ProblemException} if it is damaged, and it is then listed as unreadable. */
     public SavepointInfo verify(SavepointId id) throws IOException {
         SideBySide.map(manifest(id).runs(), run -> {
-            Optional<Damage> damage = new SstVerifier(SstView.of(run), store::read).finish();
+            Optional<Damage> damage = WholeFileCheck.findDamage(run, store::read);
             if (damage.isPresent()) {
                 catalog.noteDamage(damage.get());
                 throw new ProblemException("savepoint " + id + " has a damaged run, " + run.name()

@@ -15,16 +15,20 @@ import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.FilePool;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.sst.SstFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +58,9 @@ final class PartCopier {
     private final Map<Term, String> problems = new TreeMap<>();
     private final Backoff publishing;
 
+    /** The files that need no copy, by their ids; empty unless the savepoint is incremental. */
+    private Optional<Map<String, SstFile>> pooled = Optional.empty();
+
     PartCopier(
             LeaderContext context,
             HeartbeatTracker roster,
@@ -71,7 +78,25 @@ final class PartCopier {
 
     /** A copy of a cut that never counted could be taken for a part of the cut that the next leader makes. */
     void start() {
-        context.decisions().whenDurable(this::poll);
+        context.decisions()
+                .whenDurable(state.layout().has(Feature.INCREMENTAL_SAVEPOINTS) ? this::joinPool : this::poll);
+    }
+
+    private void joinPool() {
+        List<SavepointId> bases = state.savings().stream()
+                .filter(saving -> saving.phase() == SaveStatus.Phase.DONE)
+                .map(LoggedSavepoint::id)
+                .toList()
+                .reversed();
+        FilePool pool = new FilePool(context.ports().store(), id);
+        publishing.<Map<String, SstFile>>persist(
+                then -> state.savingUnderWay(id)
+                        .ifPresent(
+                                _ -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, () -> pool.join(bases), then)),
+                files -> {
+                    pooled = Optional.of(files);
+                    poll();
+                });
     }
 
     Optional<String> problem() {
@@ -114,7 +139,13 @@ final class PartCopier {
             return;
         }
         Member member = state.member(term);
-        context.ask(member.address(), new Request.CopyParts(id, parts), Response.PartsCopied.class, result -> {
+        List<SstFile> known = parts.stream()
+                .flatMap(part -> part.layers().stream())
+                .flatMap(layer -> pooled.map(files -> files.get(layer.run().id())).stream())
+                .distinct()
+                .toList();
+        Request request = new Request.CopyParts(id, parts, pooled.isPresent(), known);
+        context.ask(member.address(), request, Response.PartsCopied.class, result -> {
             asked.remove(term);
             if (result instanceof Result.Ok<Response.PartsCopied>(Response.PartsCopied answer)) {
                 problems.compute(

@@ -65,7 +65,7 @@ final class SavepointAudit {
                 last = found;
                 if (untilRound <= 0) {
                     untilRound = COLLECTIONS_PER_LOOK;
-                    scrubber.read(found.runs());
+                    scrubber.read(found.runs().stream().distinct().toList());
                 }
             }
             start();

@@ -24,6 +24,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.FilePool;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -316,8 +317,13 @@ public final class SavepointTaker {
 
     /** The second sweep is for a worker that was cut off, and went on uploading for a while. */
     private void sweepSoon(LoggedSavepoint ended) {
+        boolean isLatest = ended.equals(state.savings().getLast());
         Tasks.Task<Result.Done> task = () -> {
             new Catalog(context.ports().store()).sweep(ended.id(), ended.phase() == SaveStatus.Phase.FAILED);
+            if (isLatest) {
+                // A deletion frees no shared file while a savepoint is being taken.
+                new FilePool(context.ports().store(), ended.id()).collect();
+            }
             return Result.Done.DONE;
         };
         Ports ports = context.ports();

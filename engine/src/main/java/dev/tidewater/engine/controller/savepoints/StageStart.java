@@ -9,10 +9,12 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.savepoint.SavedPositions;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
@@ -266,7 +268,7 @@ final class StageStart {
                                 offset,
                                 watermark,
                                 List.of(),
-                                within,
+                                layout.has(Feature.PACKED_LAYERS) ? PackedLayers.of(within) : within,
                                 List.of())
                         .noting(notes)
                         .withReadEnds(readEndsOf(partition))
@@ -393,7 +395,7 @@ final class StageStart {
                 offset, extentOf(partition).start(), extentOf(partition).end());
     }
 
-    private Stream<Checkpoint> savedParts() {
+    Stream<Checkpoint> savedParts() {
         return IntStream.range(0, saved.partitions())
                 .boxed()
                 .flatMap(partition -> savepoint.partsOf(number, partition).stream());

@@ -232,7 +232,7 @@ final class Starts {
                 stage.stage().partitioner(),
                 stage.partitions(),
                 () -> new SstName(layout.instance(), new Term(0), lastRun.incrementAndGet()).toString());
-        List<SstView> saved = stage.savedLayers();
+        List<Checkpoint> saved = stage.savedParts().toList();
         ports.tasks().submit(Tasks.Kind.LONG_MERGE, () -> repartitioner.rewrite(saved), result -> {
             switch (result) {
                 case Result.Ok<List<List<SstView>>>(List<List<SstView>> layers) -> {

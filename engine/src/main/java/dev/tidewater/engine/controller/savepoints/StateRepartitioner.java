@@ -7,9 +7,11 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.storage.savepoint.SstSorter;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.MergedScan;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -50,11 +52,11 @@ final class StateRepartitioner {
     }
 
     /** Returns the layers of each new partition, which are in the store. It leaves nothing on the disk. */
-    List<List<SstView>> rewrite(List<SstView> saved) throws IOException {
+    List<List<SstView>> rewrite(List<Checkpoint> saved) throws IOException {
         SstFiles files = new SstFiles(OneFile.EMPTY, ports.store(), blockBytes, 0);
         try (SstSorter sorter = new SstSorter(ports.disk(), ports.store(), blockBytes, bufferBytes, runNames)) {
-            for (SstView layer : saved) {
-                files.scan(layer, group -> gather(group, layer.run().family(), sorter));
+            for (Checkpoint part : saved) {
+                MergedScan.run(files, part.layers(), (family, group) -> gather(group, family, sorter));
             }
             List<List<SstView>> all = new ArrayList<>();
             for (int partition = 0; partition < partitions; partition++) {
@@ -65,11 +67,11 @@ final class StateRepartitioner {
     }
 
     /** A timer lies under its grain's made-up key, which is the same in every partition, and goes where its own key goes. */
-    private boolean gather(Groups group, ColumnFamily family, SstSorter sorter) throws IOException {
+    private void gather(Groups group, ColumnFamily family, SstSorter sorter) throws IOException {
         byte[] key = Arrays.copyOfRange(group.array(), group.keyStart(), group.keyStart() + group.keyLength());
         if (!Arrays.equals(key, KeyGroups.keyOf(KeyGroups.of(group.hash())))) {
             sorter.add(homeOf(key), family, key, group.array(), group.cellsStart(), group.cellsLength());
-            return true;
+            return;
         }
         Map<Integer, CellWriter> shares = new TreeMap<>();
         for (cell.reset(group); cell.next(); ) {
@@ -86,7 +88,6 @@ final class StateRepartitioner {
                     0,
                     share.getValue().size());
         }
-        return true;
     }
 
     private int homeOf(byte[] key) {

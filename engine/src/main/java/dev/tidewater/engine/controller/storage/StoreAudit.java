@@ -106,7 +106,7 @@ public final class StoreAudit {
         Tasks.Task<SortedMap<String, Long>> listing = () -> {
             SortedMap<String, Long> objects = new TreeMap<>(store.sizes(prefix));
             if (borrowed.isPresent()) {
-                objects.putAll(store.sizes(borrowed.get().instance() + "."));
+                objects.putAll(new Catalog(store).objectsOf(borrowed.get()));
             }
             return objects;
         };

@@ -12,7 +12,9 @@ import dev.tidewater.engine.wire.Packed;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.RandomAccess;
 
@@ -21,8 +23,9 @@ import java.util.RandomAccess;
  * heartbeat has a worker's lists, and one record of the control log has the whole job's. Its bytes are made once, however often it is sent.
  *
  * <pre>
- * layer = flags, name, [name as written], size, root size, cells, deletions, the file's slice, [the layer's slice]
+ * layer = flags, name, [flags and name as written], size, root size, cells, deletions, the file's slice, [the layer's slice]
  * name  = text | [instance, if it is not the last one's], term, number
+ * instance = text | no text, its index among the earlier ones
  * </pre>
  */
 public final class PackedLayers extends AbstractList<SstView> implements Packed.Form, RandomAccess {
@@ -82,6 +85,7 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
 
     private static final class Writer {
         final ByteWriter out = new ByteWriter(256);
+        private final Map<String, Integer> indexes = new HashMap<>();
         private String instance = "";
 
         void write(SstView layer) {
@@ -91,7 +95,10 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
             int flags = FAMILIES.indexOf(file.family()) | writeName(file.name());
             if (file.writtenAs().isPresent()) {
                 flags |= COPIED;
-                writeText(file.id());
+                int idFlagsAt = out.size();
+                out.writeByte(0);
+                int idFlags = writeName(file.id());
+                out.array()[idFlagsAt] = (byte) idFlags;
             }
             out.writeVarLong(file.size())
                     .writeVarLong(file.rootSize())
@@ -117,10 +124,18 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
             if (!parts.instance().equals(instance)) {
                 flags |= NEW_INSTANCE;
                 instance = parts.instance();
-                writeText(instance);
+                writeInstance();
             }
             out.writeVarLong(parts.writer().number()).writeVarLong(parts.number());
             return flags;
+        }
+
+        private void writeInstance() {
+            Integer index = indexes.putIfAbsent(instance, indexes.size());
+            writeText(index == null ? instance : "");
+            if (index != null) {
+                out.writeVarLong(index);
+            }
         }
 
         /** A bound on the grid ends in many zero bits, so it is short backwards. */
@@ -136,6 +151,7 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
 
     private static final class Reader {
         private final ByteReader in;
+        private final List<String> instances = new ArrayList<>();
         private String instance = "";
 
         Reader(byte[] bytes) {
@@ -155,7 +171,8 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
                 throw new MalformedException("a layer has the unknown flags " + flags);
             }
             String name = readName(flags);
-            Optional<String> writtenAs = (flags & COPIED) == 0 ? Optional.empty() : Optional.of(readText());
+            Optional<String> writtenAs =
+                    (flags & COPIED) == 0 ? Optional.empty() : Optional.of(readName(in.readByte()));
             long size = in.readVarLong();
             int rootSize = in.readVarInt();
             long cells = in.readVarLong();
@@ -170,10 +187,23 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
                 return readText();
             }
             if ((flags & NEW_INSTANCE) != 0) {
-                instance = readText();
+                instance = readInstance();
             }
             SstName parts = new SstName(instance, new Term(in.readVarLong()), in.readVarLong());
             return (flags & SCATTERED) == 0 ? parts.toString() : parts.scattered();
+        }
+
+        private String readInstance() {
+            String text = readText();
+            if (!text.isEmpty()) {
+                instances.add(text);
+                return text;
+            }
+            int index = in.readVarInt();
+            if (index >= instances.size()) {
+                throw new MalformedException("a layer names the unknown instance " + index);
+            }
+            return instances.get(index);
         }
 
         private Slice readSlice() {

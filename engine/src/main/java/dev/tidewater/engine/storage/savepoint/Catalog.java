@@ -52,9 +52,9 @@ public final class Catalog {
             Optional<String> unfinishedCopy) {}
 
     /** Outside the savepoints' prefix, so that no build lists it as one. */
-    private static final String TOMBSTONE = "deleted-savepoint.";
+    static final String TOMBSTONE = "deleted-savepoint.";
 
-    private static final String MANIFEST = "manifest";
+    static final String MANIFEST = "manifest";
     private static final String DELETING = "deleting";
     private static final String DETACH = "detach";
     private static final String CLAIM = ".claim";
@@ -76,9 +76,13 @@ public final class Catalog {
                 .forEach((name, size) -> objectsById
                         .computeIfAbsent(name.split("\\.", 3)[1], _ -> new TreeMap<>())
                         .put(name, size));
+        // The pool is listed again, since a file may have been added after the listing had passed it, and before its
+        // manifest.
+        objectsById.remove(SavepointId.POOL);
+        Map<String, Long> pool = store.sizes(SavepointId.PREFIX + SavepointId.POOL + ".");
         List<Entry> entries = new ArrayList<>();
         for (Map.Entry<String, Map<String, Long>> objects : objectsById.entrySet()) {
-            entries.add(entryOf(new SavepointId(objects.getKey()), objects.getValue()));
+            entries.add(entryOf(new SavepointId(objects.getKey()), objects.getValue(), _ -> pool));
         }
         entries.sort(Comparator.comparingLong(
                 entry -> entry.manifest().map(Savepoint::takenMillis).orElse(Long.MAX_VALUE)));
@@ -92,7 +96,27 @@ public final class Catalog {
 
     /** The name of a run that the store lacks, or has only a part of. */
     public Optional<String> findLostRun(Savepoint savepoint) throws IOException {
-        return lostRunOf(savepoint, store.sizes(savepoint.id().prefix()));
+        return lostRunOf(savepoint, objectsOf(savepoint.id()));
+    }
+
+    /** Its own objects and those of its pool, with their lengths. */
+    public Map<String, Long> objectsOf(SavepointId id) throws IOException {
+        Map<String, Long> objects = new TreeMap<>(store.sizes(id.prefix()));
+        objects.putAll(store.sizes(id.poolPrefix()));
+        return objects;
+    }
+
+    private Map<String, Long> poolOf(Savepoint savepoint) throws IOException {
+        String prefix = savepoint.id().poolPrefix();
+        return savepoint.runs().stream().anyMatch(run -> run.name().startsWith(prefix))
+                ? store.sizes(prefix)
+                : Map.of();
+    }
+
+    /** The run that a note of damage is about. Any other name stands for itself. */
+    static String runOf(String name) {
+        Matcher note = DAMAGE.matcher(name);
+        return note.matches() ? note.group(1) : name;
     }
 
     private static Optional<String> lostRunOf(Savepoint savepoint, Map<String, Long> objects) {
@@ -269,6 +293,9 @@ public final class Catalog {
         }
         leaveTombstone(id);
         store.delete(id.prefix() + MANIFEST);
+        if (names.contains(id.prefix() + FilePool.MARKER)) {
+            new FilePool(store, id).collect();
+        }
         for (String name : names) {
             if (!name.equals(mark)) {
                 store.delete(name);
@@ -303,16 +330,29 @@ public final class Catalog {
         Set<String> names = new TreeSet<>(objects.keySet());
         Optional<Savepoint> manifest = entryOf(id, objects).manifest();
         if (failed || manifest.isPresent()) {
+            // Others may share the files of one that has ever had a manifest.
+            boolean neverExisted = !names.contains(id.prefix() + MANIFEST) && !wasDeleted(id);
+            if (neverExisted || manifest.isPresent()) {
+                names.addAll(store.list(id.instanceInPool() + "."));
+            }
             manifest.ifPresent(savepoint -> savepoint.runs().forEach(run -> names.remove(run.name())));
             for (String name : names) {
-                if (SstName.parse(name).isPresent()) {
+                if (SstName.parse(name).isPresent() || (neverExisted && name.equals(id.prefix() + FilePool.MARKER))) {
                     store.delete(name);
                 }
             }
         }
     }
 
+    private interface PoolListing {
+        Map<String, Long> of(Savepoint savepoint) throws IOException;
+    }
+
     private Entry entryOf(SavepointId id, Map<String, Long> objects) throws IOException {
+        return entryOf(id, objects, this::poolOf);
+    }
+
+    private Entry entryOf(SavepointId id, Map<String, Long> objects, PoolListing pool) throws IOException {
         Set<String> names = objects.keySet();
         List<String> usedBy = claimsAmong(id, names);
         Optional<String> copy =
@@ -331,12 +371,14 @@ public final class Catalog {
         }
         try {
             Savepoint savepoint = readManifest(id.prefix() + MANIFEST);
-            String problem = lostRunOf(savepoint, objects)
+            Map<String, Long> files = new TreeMap<>(pool.of(savepoint));
+            files.putAll(objects);
+            String problem = lostRunOf(savepoint, files)
                     .map(run -> subject + " has lost its run " + run)
                     .or(() -> savepoint.gap().map(gap -> subject + " does not cover its job: " + gap))
                     .orElse("");
             if (problem.isEmpty()) {
-                problem = damagedRunOf(savepoint, names)
+                problem = damagedRunOf(savepoint, files.keySet())
                         .map(run -> subject + " has a damaged run, " + run)
                         .orElse("");
             }

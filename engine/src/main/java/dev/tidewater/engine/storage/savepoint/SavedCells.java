@@ -3,8 +3,8 @@ package dev.tidewater.engine.storage.savepoint;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.sst.MergedScan;
 import dev.tidewater.engine.storage.sst.SstFiles;
-import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -27,14 +27,11 @@ public final class SavedCells {
     /** Goes through the part's values and then its entries, each by key and name. */
     public void forEach(Checkpoint part, Visitor visitor) throws IOException {
         CellReader cell = new CellReader();
-        for (SstView layer : part.layers()) {
-            files.scan(layer, group -> {
-                byte[] key = Arrays.copyOfRange(group.array(), group.keyStart(), group.keyStart() + group.keyLength());
-                for (cell.reset(group); cell.next(); ) {
-                    visitor.visit(key, cell);
-                }
-                return true;
-            });
-        }
+        MergedScan.run(files, part.layers(), (_, group) -> {
+            byte[] key = Arrays.copyOfRange(group.array(), group.keyStart(), group.keyStart() + group.keyLength());
+            for (cell.reset(group); cell.next(); ) {
+                visitor.visit(key, cell);
+            }
+        });
     }
 }

@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * @param label whatever the operator wanted to remember it by
  * @param inputs one for each stage; the parts' ranges have the ids that a new job would give to their partitions
  * @param writers all code that may have written its state
- * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
+ * @param parts together they cover every key once; none has spans
  * @param publisher empty if it was taken by a build that did not keep this; an import has at most the sizes
  * @param timeless the records that hung as their time was read, and that some parts may have passed without it
  * @param featureLevel the highest whose features it may hold, and so the lowest that a job can start from it at

@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.PageRow;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,17 @@ final class CellMerge {
     /** Starts on another key. */
     void begin() {
         deletions.clear();
+    }
+
+    /** Starts on another key, with sources that each stand on their first group of it. */
+    void begin(List<? extends CellSource> sources) throws IOException {
+        begin();
+        for (CellSource source : sources) {
+            source.enterGroup();
+            if (source.nextCell()) {
+                add(source);
+            }
+        }
     }
 
     /** Adds a source that stands on a cell. Any range deletions from there on are taken from it first. */

@@ -65,15 +65,6 @@ public final class SstVerifier {
         return damage.isPresent() && step().equals(damage) ? damage : Optional.empty();
     }
 
-    /** Goes on to the end, or to the first confirmed damage. */
-    public Optional<Damage> finish() throws IOException {
-        Optional<Damage> damage = Optional.empty();
-        while (damage.isEmpty() && !isDone()) {
-            damage = confirmedStep();
-        }
-        return damage;
-    }
-
     private static Copy inMemory(byte[] file) {
         return (_, position, length) -> Arrays.copyOfRange(file, (int) position, (int) position + length);
     }

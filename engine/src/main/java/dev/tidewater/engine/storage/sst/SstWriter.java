@@ -61,13 +61,7 @@ final class SstWriter {
         if (sources.size() == 1) {
             copy(sources.getFirst());
         } else {
-            merge.begin();
-            for (CellSource source : sources) {
-                source.enterGroup();
-                if (source.nextCell()) {
-                    merge.add(source);
-                }
-            }
+            merge.begin(sources);
             addDeletions(merge.deletions());
             for (CellReader cell = merge.next(); cell != null; cell = merge.next()) {
                 if (merge.age() >= filter.hidingSources()) {

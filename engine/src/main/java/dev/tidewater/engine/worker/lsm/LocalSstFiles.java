@@ -203,6 +203,12 @@ public final class LocalSstFiles {
         return deleting.contains(name);
     }
 
+    /** A name that nobody else uses. */
+    public String newName(String owner) {
+        SstName next = new SstName(owner, term, nextNumber++);
+        return features.has(Feature.SCATTERED_NAMES) ? next.scattered() : next.toString();
+    }
+
     /** Deletes a file that only the calling task knows of. */
     void discard(String name) throws IOException {
         files.forget(name);
@@ -225,8 +231,7 @@ public final class LocalSstFiles {
         unsettled.add(first);
         List<SstDraft.File> drafts = new ArrayList<>();
         for (ColumnFamily family : families) {
-            SstName next = new SstName(owner, term, nextNumber++);
-            String name = features.has(Feature.SCATTERED_NAMES) ? next.scattered() : next.toString();
+            String name = newName(owner);
             hold(name);
             drafts.add(new SstDraft.File(name, family, disk.track(name)));
         }

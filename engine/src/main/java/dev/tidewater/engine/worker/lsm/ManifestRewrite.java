@@ -8,20 +8,23 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Rewrites a checkpoint's runs and spans as one new run of each family, under another owner's names. It reads the runs
- * from this worker's disk where they are there and from the store otherwise, so any worker can copy any checkpoint.
+ * Turns a checkpoint into one that needs only a savepoint's files. With a pool, its runs are copied as they are, and its spans become
+ * new runs above them. Without one, or if the store has damaged a run, everything is merged into one new run of each family. That reads
+ * from this worker's disk what is there and the rest from the store, so any worker can copy any checkpoint.
  */
 public final class ManifestRewrite {
     private final LocalSstFiles shelf;
     private final String instance;
     private final Checkpoint source;
     private final Backoff backoff;
+    private final Optional<PoolCopies> pool;
 
     /** Is read by the copy's own thread. */
     private volatile boolean cancelled;
@@ -29,7 +32,9 @@ public final class ManifestRewrite {
     private boolean holding = true;
 
     /** @param instance starts the names of the new runs */
-    public ManifestRewrite(Loop loop, LocalSstFiles shelf, String instance, Checkpoint source) {
+    public ManifestRewrite(
+            Loop loop, LocalSstFiles shelf, String instance, Checkpoint source, Optional<PoolCopies> pool) {
+        this.pool = pool;
         this.shelf = shelf;
         this.instance = instance;
         this.source = source;
@@ -40,16 +45,27 @@ public final class ManifestRewrite {
 
     /** Tries until it has uploaded the runs or is cancelled. */
     public void start(List<LsmMaintenance.Inherited> spans, Consumer<Checkpoint> then) {
+        pool.ifPresentOrElse(
+                copies -> copies.copy(
+                        source.layers(), backoff, () -> cancelled, pooled -> writeRest(pooled, spans, then)),
+                () -> writeRest(Optional.empty(), spans, then));
+    }
+
+    private void writeRest(
+            Optional<List<SstView>> pooled, List<LsmMaintenance.Inherited> spans, Consumer<Checkpoint> then) {
         if (cancelled) {
             return;
         }
-        shelf.draft(instance, ColumnFamily.ofState(), Tasks.Kind.LONG_MERGE, backoff, () -> !cancelled)
-                .onSaved(layers -> {
+        Tasks.Kind kind = pooled.isPresent() ? Tasks.Kind.UPKEEP : Tasks.Kind.LONG_MERGE;
+        shelf.draft(instance, ColumnFamily.ofState(), kind, backoff, () -> !cancelled)
+                .onSaved(written -> {
                     letGo();
-                    then.accept(source.withLineage(layers, List.of()));
+                    List<SstView> layers = new ArrayList<>(written);
+                    pooled.ifPresent(layers::addAll);
+                    then.accept(source.withLineage(pooled.isPresent() ? shelf.packed(layers) : layers, List.of()));
                 })
-                .onFailed(() -> start(spans, then))
-                .write((name, family) -> write(name, family, spans));
+                .onFailed(() -> writeRest(pooled, spans, then))
+                .write((name, family) -> pooled.isPresent() ? fold(name, family, spans) : merge(name, family, spans));
     }
 
     public Optional<String> problem() {
@@ -61,14 +77,21 @@ public final class ManifestRewrite {
         letGo();
     }
 
-    private Optional<SstFile> write(String name, ColumnFamily family, List<LsmMaintenance.Inherited> spans)
+    private Optional<SstFile> fold(String name, ColumnFamily family, List<LsmMaintenance.Inherited> spans)
+            throws IOException {
+        return shelf.files()
+                .fold(
+                        name,
+                        family,
+                        source.range().slice(),
+                        spans.stream().flatMap(LsmMaintenance::withinSlice).toList());
+    }
+
+    private Optional<SstFile> merge(String name, ColumnFamily family, List<LsmMaintenance.Inherited> spans)
             throws IOException {
         String scratch = "spans-of-" + name;
         try {
-            List<byte[]> sections =
-                    spans.stream().flatMap(LsmMaintenance::withinSlice).toList();
-            Optional<SstFile> folded =
-                    shelf.files().fold(scratch, family, source.range().slice(), sections);
+            Optional<SstFile> folded = fold(scratch, family, spans);
             List<SstView> layers = Stream.concat(
                             folded.stream().map(run -> new SstView(run, run.slice())),
                             source.layers().stream().filter(layer -> layer.run().family() == family))
