@@ -10,6 +10,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

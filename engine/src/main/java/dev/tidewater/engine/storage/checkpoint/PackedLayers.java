@@ -23,8 +23,9 @@ import java.util.RandomAccess;
  * heartbeat has a worker's lists, and one record of the control log has the whole job's. Its bytes are made once, however often it is sent.
  *
  * <pre>
- * layer = flags, name, [flags and name as written], size, root size, cells, deletions, the file's slice, [the layer's slice]
+ * layer = flags, name, [id], size, root size, cells, deletions, the file's slice, [the layer's slice]
  * name  = text | [instance, if it is not the last one's], term, number
+ * id    = text | no text, flags, name
  * instance = text | no text, its index among the earlier ones
  * </pre>
  */
@@ -95,10 +96,7 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
             int flags = FAMILIES.indexOf(file.family()) | writeName(file.name());
             if (file.writtenAs().isPresent()) {
                 flags |= COPIED;
-                int idFlagsAt = out.size();
-                out.writeByte(0);
-                int idFlags = writeName(file.id());
-                out.array()[idFlagsAt] = (byte) idFlags;
+                writeId(file.id());
             }
             out.writeVarLong(file.size())
                     .writeVarLong(file.rootSize())
@@ -110,6 +108,17 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
                 writeSlice(layer.slice());
             }
             out.array()[flagsAt] = (byte) flags;
+        }
+
+        private void writeId(String id) {
+            boolean isInParts = SstName.parse(id).isPresent();
+            writeText(isInParts ? "" : id);
+            if (isInParts) {
+                int flagsAt = out.size();
+                out.writeByte(0);
+                int flags = writeName(id);
+                out.array()[flagsAt] = (byte) flags;
+            }
         }
 
         /** Returns its flags. */
@@ -171,8 +180,7 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
                 throw new MalformedException("a layer has the unknown flags " + flags);
             }
             String name = readName(flags);
-            Optional<String> writtenAs =
-                    (flags & COPIED) == 0 ? Optional.empty() : Optional.of(readName(in.readByte()));
+            Optional<String> writtenAs = (flags & COPIED) == 0 ? Optional.empty() : Optional.of(readId());
             long size = in.readVarLong();
             int rootSize = in.readVarInt();
             long cells = in.readVarLong();
@@ -191,6 +199,11 @@ public final class PackedLayers extends AbstractList<SstView> implements Packed.
             }
             SstName parts = new SstName(instance, new Term(in.readVarLong()), in.readVarLong());
             return (flags & SCATTERED) == 0 ? parts.toString() : parts.scattered();
+        }
+
+        private String readId() {
+            String text = readText();
+            return text.isEmpty() ? readName(in.readByte()) : text;
         }
 
         private String readInstance() {

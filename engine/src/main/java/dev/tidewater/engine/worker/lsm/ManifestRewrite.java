@@ -8,7 +8,6 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,27 +44,39 @@ public final class ManifestRewrite {
 
     /** Tries until it has uploaded the runs or is cancelled. */
     public void start(List<LsmMaintenance.Inherited> spans, Consumer<Checkpoint> then) {
-        pool.ifPresentOrElse(
-                copies -> copies.copy(
-                        source.layers(), backoff, () -> cancelled, pooled -> writeRest(pooled, spans, then)),
-                () -> writeRest(Optional.empty(), spans, then));
-    }
-
-    private void writeRest(
-            Optional<List<SstView>> pooled, List<LsmMaintenance.Inherited> spans, Consumer<Checkpoint> then) {
-        if (cancelled) {
+        Consumer<List<SstView>> finish = layers -> {
+            letGo();
+            then.accept(source.withLineage(layers, List.of()));
+        };
+        Runnable mergeAll = () -> write(Tasks.Kind.LONG_MERGE, (name, family) -> merge(name, family, spans), finish);
+        if (pool.isEmpty()) {
+            mergeAll.run();
             return;
         }
-        Tasks.Kind kind = pooled.isPresent() ? Tasks.Kind.UPKEEP : Tasks.Kind.LONG_MERGE;
-        shelf.draft(instance, ColumnFamily.ofState(), kind, backoff, () -> !cancelled)
-                .onSaved(written -> {
-                    letGo();
-                    List<SstView> layers = new ArrayList<>(written);
-                    pooled.ifPresent(layers::addAll);
-                    then.accept(source.withLineage(pooled.isPresent() ? shelf.packed(layers) : layers, List.of()));
-                })
-                .onFailed(() -> writeRest(pooled, spans, then))
-                .write((name, family) -> pooled.isPresent() ? fold(name, family, spans) : merge(name, family, spans));
+        write(
+                Tasks.Kind.UPKEEP,
+                (name, family) -> fold(name, family, spans),
+                folded -> copyBeneath(folded, finish, mergeAll));
+    }
+
+    private void copyBeneath(List<SstView> folded, Consumer<List<SstView>> then, Runnable otherwise) {
+        pool.orElseThrow()
+                .copy(
+                        source.layers(),
+                        backoff,
+                        () -> cancelled,
+                        pooled -> pooled.map(copies -> shelf.packed(Stream.concat(folded.stream(), copies.stream())
+                                        .toList()))
+                                .ifPresentOrElse(then, otherwise));
+    }
+
+    private void write(Tasks.Kind kind, SstDraft.Recipe recipe, Consumer<List<SstView>> then) {
+        if (!cancelled) {
+            shelf.draft(instance, ColumnFamily.ofState(), kind, backoff, () -> !cancelled)
+                    .onSaved(then)
+                    .onFailed(() -> write(kind, recipe, then))
+                    .write(recipe);
+        }
     }
 
     public Optional<String> problem() {
