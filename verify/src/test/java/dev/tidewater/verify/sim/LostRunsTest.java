@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -14,6 +15,8 @@ import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.ports.SimStore;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -105,6 +108,20 @@ class LostRunsTest extends StagedJob {
         return committedRuns.values().stream().anyMatch(runs -> runs.contains(run));
     }
 
+    private ObjectStore tapped(ObjectStore real) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (refusingCopies && method.getName().equals("copy")) {
+                        throw new IOException("no room for " + arguments[1]);
+                    }
+                    try {
+                        return method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+
     private Ports tapped(Ports ports) {
         Disk disk = new Disk() {
             @Override
@@ -139,7 +156,7 @@ class LostRunsTest extends StagedJob {
                 ports.network(),
                 ports.tasks(),
                 disk,
-                ports.store(),
+                tapped(ports.store()),
                 ports.random(),
                 ports.witness());
     }

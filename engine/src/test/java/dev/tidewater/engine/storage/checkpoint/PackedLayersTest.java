@@ -63,6 +63,23 @@ class PackedLayersTest {
         assertThat(FORMAT.encode(checkpointOf(PackedLayers.of(layers))).length).isLessThan(25_000);
     }
 
+    @Test
+    void aThousandFilesThatADaysSavepointsHaveCopiedTakeUnder40Kilobytes() {
+        List<SstView> layers = new ArrayList<>();
+        for (int i = 0; i < 1000; i++) {
+            String name = new SstName("metering-1a2b3c4d5e6f", new Term(5000), 100_000 + i).scattered();
+            String copy = new SstName("savepoint.-pool.metering-1a2b3c4d5e" + i % 24, new Term(5000), 200_000 + i)
+                    .scattered();
+            Slice slice = new Slice((i % 128) << 23, (i % 128 + 1) << 23);
+            layers.add(SstView.of(
+                    new SstFile(name, 130_000_000, 600_000, slice, ColumnFamily.ENTRIES, 9_000_000, 0).copiedAs(copy)));
+        }
+        byte[] sent = FORMAT.encode(checkpointOf(PackedLayers.of(layers)));
+
+        assertThat(sent.length).isLessThan(40_000);
+        assertThat(FORMAT.decode(sent).layers()).isEqualTo(layers);
+    }
+
     private static Checkpoint checkpointOf(List<SstView> layers) {
         return Checkpoint.empty(new Epoch(1), Range.whole(0), 0).withLineage(layers, List.of());
     }
