@@ -56,6 +56,8 @@ class ImportIT {
                             "--from-savepoint=opening",
                             "--workers=1",
                             "--spares=2",
+                            "--controller-option=--savepoint-every=3s",
+                            "--controller-option=--keep-savepoints=1",
                             "--unflushed",
                             "--worker-heap=256m",
                             "--set=collection-interval=200ms")
@@ -86,6 +88,12 @@ class ImportIT {
                     .contains("are sound");
             String export = cluster.run("savepoint", "export", taken).succeeds();
             assertThat(export).contains("standing").doesNotContain("stale");
+            assertThat(cluster.run("savepoint", "list").succeeds()).contains("scheduled by");
+            Path second = Files.createDirectory(directory.resolve("second"));
+            Run.tidewater("savepoint", "copy", taken, store, "--to=" + second).succeeds();
+            assertThat(stateIn(Run.tidewater("savepoint", "export", taken, jar, "--store=" + second)
+                            .succeeds()))
+                    .isEqualTo(stateIn(export));
             Path file = Files.writeString(directory.resolve("state.jsonl"), export);
             Run.tidewater("savepoint", "import", file, jar, store, "--partitions=3", "--start=exported", "--id=again")
                     .succeeds();

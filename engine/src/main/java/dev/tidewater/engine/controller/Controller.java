@@ -12,6 +12,7 @@ import dev.tidewater.engine.controller.log.UnreachedPartitions;
 import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
+import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.storage.ControlRecovery;
 import dev.tidewater.engine.controller.storage.EarlierJobs;
 import dev.tidewater.engine.controller.storage.Site;
@@ -58,6 +59,7 @@ public final class Controller {
     private final UnansweredWorkers unanswered;
     private final UnreachedPartitions unreached;
     private Consumer<Boolean> onVetted = _ -> {};
+    private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
     private @Nullable Leader leader;
 
     /** Why it does not serve the job, as a predicate of a sentence. */
@@ -123,6 +125,12 @@ public final class Controller {
 
     public Client client() {
         return client;
+    }
+
+    /** Must be called in the turn of the loop that started it. */
+    public Controller takingSavepoints(Optional<SavepointSchedule> schedule) {
+        savepointSchedule = schedule;
+        return this;
     }
 
     /** Sets who is told, again and again while this is a standby, whether its code could lead the job. */
@@ -242,6 +250,7 @@ public final class Controller {
                                     context,
                                     id,
                                     scaling,
+                                    savepointSchedule,
                                     site,
                                     new ControllerPoll(context, controllers, levels),
                                     generation)));

@@ -27,6 +27,8 @@ import dev.tidewater.engine.controller.remedies.Remedies;
 import dev.tidewater.engine.controller.remedies.RepeatedResults;
 import dev.tidewater.engine.controller.remedies.SchemaRejecter;
 import dev.tidewater.engine.controller.remedies.StoreAcceptor;
+import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
+import dev.tidewater.engine.controller.savepoints.SavepointScheduler;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.status.StatusBuilder;
 import dev.tidewater.engine.controller.storage.ControlCopies;
@@ -94,6 +96,7 @@ final class Leader implements RpcEndpoint.Handler {
             LeaderContext unguarded,
             JobId id,
             Scaling scaling,
+            Optional<SavepointSchedule> schedule,
             Site site,
             ControllerPoll controllers,
             long generation) {
@@ -161,6 +164,8 @@ final class Leader implements RpcEndpoint.Handler {
         parts.reporting(detector::problems);
         parts.onStart(collector::start);
         parts.onStart(savepoints::start);
+        schedule.map(it -> new SavepointScheduler(context, savepoints, it))
+                .ifPresent(scheduler -> parts.onStart(scheduler::start).reporting(scheduler::problems));
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
@@ -168,8 +173,14 @@ final class Leader implements RpcEndpoint.Handler {
     }
 
     static Leader start(
-            LeaderContext context, JobId id, Scaling scaling, Site site, ControllerPoll controllers, long generation) {
-        Leader leader = new Leader(context, id, scaling, site, controllers, generation);
+            LeaderContext context,
+            JobId id,
+            Scaling scaling,
+            Optional<SavepointSchedule> schedule,
+            Site site,
+            ControllerPoll controllers,
+            long generation) {
+        Leader leader = new Leader(context, id, scaling, schedule, site, controllers, generation);
         context.decisions().beforeEach(event -> {
             leader.copies.onEvent(event);
             leader.overview.onEvent(event);

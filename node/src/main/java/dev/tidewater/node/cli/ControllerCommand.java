@@ -48,6 +48,9 @@ final class ControllerCommand implements Runnable {
     private ScalingOptions scaling;
 
     @Mixin
+    private SavepointScheduleOptions savepoints;
+
+    @Mixin
     private FeatureLevelOption featureLevel;
 
     @Override
@@ -63,6 +66,7 @@ final class ControllerCommand implements Runnable {
                 Optional.ofNullable(partitions),
                 replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
                 scaling.toScaling(),
+                savepoints.toSchedule(),
                 new ControllerLevels(FeatureLevels.OF_THIS_BUILD, featureLevel.pin()));
     }
 }

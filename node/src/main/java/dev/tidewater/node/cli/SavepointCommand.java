@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "ACTION",
         subcommands = ImportCommand.class,
         description = {
-            "Takes, lists, verifies, deletes, exports and imports savepoints, and copies what one has not read.",
+            "Takes, lists, verifies, copies, deletes, exports and imports savepoints, and copies what one has not read.",
             "'tidewater up --from-savepoint' starts a job from one."
         })
 final class SavepointCommand {
@@ -195,6 +195,26 @@ final class SavepointCommand {
             output.print(info, () -> "All " + Words.bytes(info.bytes()) + " of " + id + " are sound.\n");
         } catch (IOException e) {
             throw new ProblemException("cannot verify " + id + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Command(description = "Copies a savepoint to another store. It sends only the files that earlier copies lack.")
+    void copy(
+            @Parameters(paramLabel = "ID") String id,
+            @Option(
+                            names = "--store",
+                            required = true,
+                            paramLabel = "LOCATION",
+                            description = "The store that has the savepoint.")
+                    String store,
+            @Option(names = "--to", required = true, paramLabel = "LOCATION", description = "The other store.")
+                    String to) {
+        SavepointId checked = JobOptions.savepointId(id);
+        try {
+            long sent = Services.savepointsIn(store).copy(checked, Services.savepointsIn("--to", to));
+            System.out.println("Copied " + id + ", for which " + Words.bytes(sent) + " had to be sent.");
+        } catch (IOException e) {
+            throw new ProblemException("cannot copy " + id + ": " + e.getMessage() + ". Run this again to go on", e);
         }
     }
 

@@ -11,6 +11,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.JobFailure;
@@ -123,8 +124,10 @@ public final class Node {
             Optional<Integer> partitionsOfNewTopics,
             OptionalInt replicas,
             Scaling scaling,
+            Optional<SavepointSchedule> savepoints,
             ControllerLevels levels) {
-        new Node(config, Optional.empty(), () -> {}).control(partitionsOfNewTopics, replicas, scaling, levels);
+        new Node(config, Optional.empty(), () -> {})
+                .control(partitionsOfNewTopics, replicas, scaling, savepoints, levels);
     }
 
     private void work(
@@ -210,7 +213,11 @@ public final class Node {
     }
 
     private void control(
-            Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling, ControllerLevels levels) {
+            Optional<Integer> partitionsOfNewTopics,
+            OptionalInt replicas,
+            Scaling scaling,
+            Optional<SavepointSchedule> savepoints,
+            ControllerLevels levels) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
@@ -234,15 +241,16 @@ public final class Node {
         AtomicBoolean couldLead = new AtomicBoolean();
         run(couldLead::get, () -> {
             Controller controller = Controller.start(
-                    ports,
-                    config.settings(),
-                    config.jobName(),
-                    config.job(),
-                    config.controllerAddresses(),
-                    origin,
-                    scaling,
-                    site,
-                    levels);
+                            ports,
+                            config.settings(),
+                            config.jobName(),
+                            config.job(),
+                            config.controllerAddresses(),
+                            origin,
+                            scaling,
+                            site,
+                            levels)
+                    .takingSavepoints(savepoints);
             new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();
             controller.whenVetted(couldLead::set);
             monitor.watchController(controller::observe);

@@ -71,9 +71,14 @@ public final class Services {
 
     /** The store stays open until the process ends. */
     public static StoredSavepoints savepointsIn(String location) {
+        return savepointsIn("--store", location);
+    }
+
+    /** @param option the one that named the location */
+    public static StoredSavepoints savepointsIn(String option, String location) {
         Logs.start();
         if (!location.contains("://") && !Files.isDirectory(Path.of(location))) {
-            throw new ProblemException("--store " + location + ": there is no such directory");
+            throw new ProblemException(option + " " + location + ": there is no such directory");
         }
         return new StoredSavepoints(openStore(location));
     }

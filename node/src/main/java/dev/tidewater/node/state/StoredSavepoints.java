@@ -105,6 +105,11 @@ public final class StoredSavepoints {
         return describe(entryOf(id));
     }
 
+    /** Returns how many bytes it sent. See {@link SavepointCopy}. */
+    public long copy(SavepointId id, StoredSavepoints target) throws IOException {
+        return new SavepointCopy(manifest(id), store, target.store).run();
+    }
+
     /** @param job has the codecs */
     public Lines export(SavepointId id, Optional<Job> job) throws IOException {
         Savepoint savepoint = manifest(id);

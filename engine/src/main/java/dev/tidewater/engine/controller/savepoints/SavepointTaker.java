@@ -119,7 +119,8 @@ public final class SavepointTaker {
                         + ". If that savepoint is gone, take another, without --stop");
     }
 
-    private Optional<String> begin(SavepointId id, String label, boolean stop) {
+    /** Returns why it cannot begin, if it cannot. */
+    Optional<String> begin(SavepointId id, String label, boolean stop) {
         if (state.savings().stream().anyMatch(saving -> saving.id().equals(id))) {
             return Optional.empty();
         }

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol.problem;
 /** Problems with the store, and the state and savepoints in it. */
 public enum StoreProblem implements ProblemCode {
     SAVEPOINT_LOST,
+    SAVEPOINT_SCHEDULE_FAILING,
     STATE_UNAVAILABLE,
     STORE_DISPUTED,
     STORE_FILE_DAMAGED,

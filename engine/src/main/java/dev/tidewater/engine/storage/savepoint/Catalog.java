@@ -57,6 +57,7 @@ public final class Catalog {
     static final String MANIFEST = "manifest";
     private static final String DELETING = "deleting";
     private static final String DETACH = "detach";
+    private static final String COPIED = "copied";
     private static final String CLAIM = ".claim";
     private static final String HEIR = ".heir";
     private static final String COPYING = ".copying";
@@ -107,10 +108,7 @@ public final class Catalog {
     }
 
     private Map<String, Long> poolOf(Savepoint savepoint) throws IOException {
-        String prefix = savepoint.id().poolPrefix();
-        return savepoint.runs().stream().anyMatch(run -> run.name().startsWith(prefix))
-                ? store.sizes(prefix)
-                : Map.of();
+        return savepoint.isPooled() ? store.sizes(savepoint.id().poolPrefix()) : Map.of();
     }
 
     /** The run that a note of damage is about. Any other name stands for itself. */
@@ -143,6 +141,11 @@ public final class Catalog {
             }
         }
         return Optional.empty();
+    }
+
+    /** Notes that a savepoint comes from another store. It may replace a damaged original, whose files others still share, so it is not swept. */
+    public void noteCopiedIn(SavepointId id) throws IOException {
+        put(id.prefix() + COPIED, new byte[1]);
     }
 
     /** Makes a savepoint exist. All its runs must be in the store. */
@@ -332,7 +335,7 @@ public final class Catalog {
         if (failed || manifest.isPresent()) {
             // Others may share the files of one that has ever had a manifest.
             boolean neverExisted = !names.contains(id.prefix() + MANIFEST) && !wasDeleted(id);
-            if (neverExisted || manifest.isPresent()) {
+            if (neverExisted || (manifest.isPresent() && !names.contains(id.prefix() + COPIED))) {
                 names.addAll(store.list(id.instanceInPool() + "."));
             }
             manifest.ifPresent(savepoint -> savepoint.runs().forEach(run -> names.remove(run.name())));

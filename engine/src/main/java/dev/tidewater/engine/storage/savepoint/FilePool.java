@@ -44,7 +44,7 @@ public final class FilePool {
         store.upload(id.prefix() + MARKER, new OneFile(new byte[1]), 1);
         for (SavepointId base : bases) {
             Optional<Savepoint> manifest = Optional.empty();
-            if (isOfFamily(base)) {
+            if (id.isOfSameJobAs(base)) {
                 manifest = catalog.find(base)
                         .filter(entry -> entry.condition() == Catalog.Condition.COMPLETE)
                         .flatMap(Catalog.Entry::manifest);
@@ -121,11 +121,7 @@ public final class FilePool {
     private Set<SavepointId> familyAmong(Collection<String> names) {
         return names.stream()
                 .flatMap(name -> SavepointId.inName(name, 1).stream())
-                .filter(this::isOfFamily)
+                .filter(id::isOfSameJobAs)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-    }
-
-    private boolean isOfFamily(SavepointId other) {
-        return other.family().equals(id.family());
     }
 }

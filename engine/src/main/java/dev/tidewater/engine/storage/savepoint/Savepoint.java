@@ -210,8 +210,18 @@ public record Savepoint(
                 .toList();
     }
 
+    /** Whether it has files in its job's {@link FilePool}. */
+    public boolean isPooled() {
+        return runs().stream().anyMatch(run -> run.name().startsWith(id.poolPrefix()));
+    }
+
     public long bytes() {
         return runs().stream().mapToLong(SstFile::size).sum();
+    }
+
+    public Savepoint withParts(List<Checkpoint> newParts) {
+        return new Savepoint(
+                id, job, label, takenMillis, inputs, writers, newParts, publisher, timeless, featureLevel, codecs);
     }
 
     public Savepoint withCodecs(Optional<CodecHistory> history) {

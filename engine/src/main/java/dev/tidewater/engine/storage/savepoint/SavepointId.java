@@ -57,6 +57,11 @@ public record SavepointId(String text) {
         return run.name().startsWith(prefix()) || run.name().startsWith(poolPrefix());
     }
 
+    /** As far as the job's name tells. */
+    public boolean isOfSameJobAs(SavepointId other) {
+        return family().equals(other.family());
+    }
+
     /** How the ids of its job's savepoints begin. */
     String family() {
         int dash = text.lastIndexOf('-');

@@ -5,6 +5,7 @@ import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
@@ -81,6 +82,7 @@ public final class Cluster {
     private Supplier<Build> builds;
     private Job controllersJob;
     private Optional<Origin> origin = Optional.empty();
+    private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
     private Site site = Site.UNNAMED;
     private int breakages;
 
@@ -172,9 +174,15 @@ public final class Cluster {
                                             scaling,
                                             site,
                                             levels.ofController(machine))
+                                    .takingSavepoints(savepointSchedule)
                                     .client()
                             : startWorker(machine, id, ports, build));
         });
+    }
+
+    /** For the controllers that boot from now on. */
+    public void takeSavepoints(SavepointSchedule schedule) {
+        savepointSchedule = Optional.of(schedule);
     }
 
     /** Whether a {@link Rollout} has killed this very process. */
