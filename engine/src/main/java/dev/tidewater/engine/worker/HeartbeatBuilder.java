@@ -34,6 +34,7 @@ final class HeartbeatBuilder {
     private final Collection<RangeTask> ranges;
     private final FlushScheduler snapshots;
     private final SavepointHandler cuts;
+    private final JobIdleness idleness;
     private final StoreGuard guard;
     private final Scrubber scrubber;
     private final Supplier<Readiness> stance;
@@ -49,6 +50,7 @@ final class HeartbeatBuilder {
             Collection<RangeTask> ranges,
             FlushScheduler snapshots,
             SavepointHandler cuts,
+            JobIdleness idleness,
             StoreGuard guard,
             Scrubber scrubber,
             WorkerContext worker,
@@ -58,6 +60,7 @@ final class HeartbeatBuilder {
         this.ranges = ranges;
         this.snapshots = snapshots;
         this.cuts = cuts;
+        this.idleness = idleness;
         this.guard = guard;
         this.scrubber = scrubber;
         this.stance = worker.readiness();
@@ -154,6 +157,7 @@ final class HeartbeatBuilder {
                 demands(),
                 leftoverFiles(),
                 outputs.scatteredTopics(),
+                idleness.ofTerm(),
                 checkup);
     }
 

@@ -131,7 +131,7 @@ final class Holdings {
     }
 
     private long bytesOf(EpochState tenure) {
-        roster.statusOf(tenure)
+        roster.lastKnownStatusOf(tenure)
                 .filter(status -> !status.load().isEmpty())
                 .ifPresent(status -> knownBytes.put(tenure.epoch(), status.bytes()));
         Long known = knownBytes.get(tenure.epoch());
