@@ -36,12 +36,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -61,6 +63,10 @@ final class AgingRange implements Tasks {
     final IntSummaryStatistics depth = new IntSummaryStatistics();
     final LongSummaryStatistics uploads = new LongSummaryStatistics();
 
+    /** For each hour, the share of the files' bytes that a savepoint of an hour before would lack. */
+    final DoubleSummaryStatistics newInAnHour = new DoubleSummaryStatistics();
+
+    private final Set<SstFile> anHourAgo = new HashSet<>();
     private final ManualLoop loop = new ManualLoop();
     private final MemoryDisk disk = new MemoryDisk();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -106,6 +112,8 @@ final class AgingRange implements Tasks {
                 range.writtenPerNewByte(),
                 range.lineage.layers().size(),
                 range.uploads.getMax());
+        System.out.printf(
+                "new in an hour %.3f, at most %.3f%n", range.newInAnHour.getAverage(), range.newInAnHour.getMax());
     }
 
     /** The disk is measured after every task, once the first file, which is as large as the range, has gone. */
@@ -118,7 +126,26 @@ final class AgingRange implements Tasks {
                 measureDisk();
             }
             depth.accept(lineage.depth(ColumnFamily.ENTRIES));
+            if (nextSlot % 4 == 0) {
+                measureHour();
+            }
         }
+    }
+
+    private void measureHour() {
+        List<SstFile> files =
+                lineage.layers().stream().map(SstView::run).distinct().toList();
+        if (!anHourAgo.isEmpty()
+                && anHourAgo.stream().noneMatch(file -> file.name().equals("flush-0"))) {
+            long added = files.stream()
+                    .filter(file -> !anHourAgo.contains(file))
+                    .mapToLong(SstFile::size)
+                    .sum();
+            newInAnHour.accept(
+                    (double) added / files.stream().mapToLong(SstFile::size).sum());
+        }
+        anHourAgo.clear();
+        anHourAgo.addAll(files);
     }
 
     /** Splits the range at some hash and joins it again, as a day's rescales do. */
