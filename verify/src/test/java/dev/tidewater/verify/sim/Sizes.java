@@ -24,8 +24,30 @@ final class Sizes {
                 usual.callTimeout());
     }
 
+    static Settings withOutageBytes(Settings base, long storeOutageBytes) {
+        return new Settings(
+                base.commitInterval(),
+                base.commitBytes(),
+                base.cacheBytes(),
+                base.snapshotJournalBytes(),
+                base.snapshotAge(),
+                base.blockBytes(),
+                base.transferChunkBytes(),
+                base.transferBytesPerSecond(),
+                base.moveDeadline(),
+                base.failureTimeout(),
+                base.collectionInterval(),
+                base.callTimeout(),
+                base.latencyObjective(),
+                base.slowWorkersPercent(),
+                storeOutageBytes);
+    }
+
     static Settings transferring(long bytesPerSecond) {
-        Settings usual = Settings.DEFAULTS;
+        return transferring(bytesPerSecond, Settings.DEFAULTS);
+    }
+
+    static Settings transferring(long bytesPerSecond, Settings usual) {
         return new Settings(
                 usual.commitInterval(),
                 usual.commitBytes(),

@@ -5,6 +5,7 @@ public enum StoreProblem implements ProblemCode {
     SAVEPOINT_LOST,
     SAVEPOINT_SCHEDULE_FAILING,
     STATE_UNAVAILABLE,
+    STORE_BACKLOG,
     STORE_DISPUTED,
     STORE_FILE_DAMAGED,
     STORE_FILE_LOST,
