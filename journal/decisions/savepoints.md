@@ -1,5 +1,7 @@
 # Savepoints
 
+At feature level 1 the copying is [incremental](incremental-savepoints.md).
+
 ## Pin, or copy?
 A checkpoint is runs in the store with journal spans on top. The design said to pin them against the collector, which costs nothing
 at first. We copy instead, and pin only while the copy is made.

@@ -161,10 +161,15 @@ class StopAtSavepointTest extends StagedTallies {
 
     @Test
     void aStopThatWaitsForTheEndOfAnOutputCanBeGivenUp() {
-        SavepointId id = begin(true);
-        await(() -> phaseOf(id) == SaveStatus.Phase.COPYING);
+        // The whole savepoint takes less than one of await's steps. Its marker shows that the copying has begun.
+        operator.client().save("", true, _ -> {});
+        for (int millis = 0; millis < 120_000 && !hasMarker(); millis++) {
+            world.timeline().runFor(Timeline.MILLIS);
+        }
         Runnable mend = cluster.kafka().takeOffline(Tallies.RESULTS);
         world.timeline().runFor(10 * Timeline.SECONDS);
+        Response.Saves saves = ask(then -> operator.client().saves(new Request.DescribeSaves(), then));
+        SavepointId id = saves.latest().getLast().id();
         assertThat(phaseOf(id)).isEqualTo(SaveStatus.Phase.COPYING);
 
         operator.client().saves(new Request.AbandonSave(id), _ -> {});
@@ -342,6 +347,10 @@ class StopAtSavepointTest extends StagedTallies {
         senders.refreshWithin(0);
         world.timeline().runFor(Timeline.SECONDS);
         serveEveryKey();
+    }
+
+    private boolean hasMarker() {
+        return cluster.store().names().stream().anyMatch(name -> name.endsWith(".pooled"));
     }
 
     private SavepointId begin(boolean stop) {
