@@ -29,17 +29,18 @@ final class Leftovers {
     Leftovers(ControlState state, HeartbeatTracker roster) {
         this.state = state;
         this.roster = roster;
-        for (Member member : state.members()) {
-            roster.reportOf(member.term())
-                    .filter(_ -> roster.isAlive(member.term()))
-                    .map(Report::leftoverFiles)
-                    .orElse(List.of())
-                    .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1))
-                            .add(member.term()));
-        }
+        state.members().stream()
+                .map(Member::term)
+                .filter(roster::isAlive)
+                .forEach(worker -> filesOf(worker)
+                        .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1))
+                                .add(worker)));
     }
 
-    /** The workers that have most of the bytes of some stretch of a range, and first the one that has the most. */
+    /**
+     * The workers that have most of the bytes of some stretch of a range, and first the one that has the most. Neighbours can each have
+     * a part of the same file. If no later flush tells them apart, the one with fewer other files is likelier to have this part.
+     */
     List<Holding.Copy> copiesOf(EpochState tenure) {
         if (holders.isEmpty()) {
             return List.of();
@@ -53,9 +54,15 @@ final class Leftovers {
         }
         return held.entrySet().stream()
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
+                .sorted(Comparator.comparingInt(own -> filesOf(own.getKey()).size()))
                 .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
-                .map(own -> new Holding.Copy(hullOf(own.getValue()), own.getKey()))
+                .map(own -> new Holding.Copy(
+                        leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()))
                 .toList();
+    }
+
+    private List<Integer> filesOf(Term worker) {
+        return roster.reportOf(worker).map(Report::leftoverFiles).orElse(List.of());
     }
 
     /** Those of its latest checkpoint that the leader knows of, or else those that it began with. */
@@ -84,6 +91,14 @@ final class Leftovers {
         return new Slice(
                 layers.stream().mapToInt(layer -> layer.slice().from()).min().orElseThrow(),
                 layers.stream().mapToInt(layer -> layer.slice().until()).max().orElseThrow());
+    }
+
+    /** Files may end a little short of their range, and what lies beyond them is not worth a range of its own. */
+    private static Slice leavingNoSliver(Slice part, Slice whole) {
+        int sliver = whole.width() / 16;
+        return new Slice(
+                part.from() - whole.from() <= sliver ? whole.from() : part.from(),
+                whole.until() - part.until() <= sliver ? whole.until() : part.until());
     }
 
     private static long bytesOf(Stream<SstView> layers) {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,8 +71,23 @@ class StageBalancerTest {
     }
 
     @Test
+    void aKeyGetsARangeOfItsOwnOnlyIfItIsHotForAWholeWorker() {
+        assertThat(withHotKeyOf(30_000)).anyMatch(each -> each.range().slice().width() == 1);
+        assertThat(withHotKeyOf(2000)).noneMatch(each -> each.range().slice().width() == 1);
+    }
+
+    @Test
     void stagesWithFewPartitionsAreNotCutForEveryWorker() {
         assertThat(StageBalancer.balance(onFiveWorkers(), workers(80), IDS)).hasSizeLessThan(2 * 80);
+    }
+
+    private static List<Placement> withHotKeyOf(long load) {
+        List<Holding> holdings = new ArrayList<>(onFiveWorkers());
+        Holding plain = holdings.get(PARTITIONS);
+        List<Holding.HotKey> hot = List.of(new Holding.HotKey(new Slice(1000, 1001), load));
+        holdings.set(
+                PARTITIONS, new Holding(plain.range(), plain.owner(), plain.load(), hot, plain.bytes(), List.of()));
+        return StageBalancer.balance(holdings, workers(5), IDS);
     }
 
     private static List<Holding> onFiveWorkers() {
