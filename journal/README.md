@@ -30,6 +30,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [A failover with the working set in the store](decisions/failover-from-the-store.md)
 - [Large keys](decisions/large-keys.md)
 - [Checking a restore](decisions/checking-a-restore.md)
+- [Incremental savepoints](decisions/incremental-savepoints.md)
+- [Riding out an outage of the store](decisions/store-outages.md)
 
 ## Other people's jobs
 - [Timers that move with their range](decisions/timers.md)
@@ -80,6 +82,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Moving again](decisions/moving-again.md)
 - [Plans by demand](decisions/plans-by-demand.md)
 - [Restarts with the disk intact](decisions/restarts.md)
+- [Telling a dead machine from a paused process](decisions/dead-machines.md)
+- [Leaving a slow machine](decisions/slow-workers.md)
 
 ## Evidence, and the bugs that it found
 - [A codec for any record](decisions/record-codec.md)

@@ -124,7 +124,7 @@ class StoredStateTest extends StagedCounts {
         worker.kill();
         assertThatCode(() -> worker.disk().write(STRAY_RUN, 0, new byte[1], 1)).doesNotThrowAnyException();
         cluster.tap((machine, ports) -> machine.equals(worker)
-                ? ports.withStore(failing(ObjectStore.class, ports.store(), "read"::equals))
+                ? ports.withStore(failing(ObjectStore.class, ports.store(), name -> name.startsWith("read")))
                         .withDisk(failing(
                                 Disk.class,
                                 ports.disk(),
