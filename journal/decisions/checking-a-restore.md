@@ -23,6 +23,7 @@ check costs the store no request. Files that never come to the disk are left to 
 One run, with 2.4 GB of metering state on one worker, such a store, and four cores that also ran tests. The controller read 130 MB, and created the
 job 5 s after it began to lead. The job ran 28 s after `up`, which includes starting Kafka and the worker's warm-up. The download took 39 s more.
 No step before the job runs reads more for a larger savepoint, apart from its manifest and one listing. 10 GB was not run.
+In a second run the job ran after 23.5 s, and had all its state by 40 s. The load began only then, so the time to the first result was not measured.
 
 ## Imports
 An import read each file back from the store, to find out whether its scratch disk had changed it: 45,000 requests in a row for 9.5 GB. It now
