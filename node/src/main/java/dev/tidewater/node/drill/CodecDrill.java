@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * loading and interpreting a JSON or Avro library. That is safe without asking, since a {@link Codec} keeps no state that changes
  * its results and may be called on any thread.
  *
- * <p>An input's codecs decode records that they have decoded before, on another worker. An output's can only get a value to encode
+ * <p>The codecs of inputs and internal topics decode records that they have decoded before, on another worker. An output's can only get a value to encode
  * by decoding one, which the job itself never does. A hand-written one may not be ready for that, so it needs the provider's leave.
  */
 final class CodecDrill {
@@ -96,6 +96,9 @@ final class CodecDrill {
             List<Entry> records = sample.topics().getOrDefault(stage.input(), List.of());
             exercises.add(new Exercise(partsOf(records, Entry::key), reading(stage.keyCodec())));
             exercises.add(new Exercise(partsOf(records, Entry::value), reading(stage.valueCodec())));
+            List<Entry> events = sample.internal().getOrDefault(stage.name(), List.of());
+            exercises.add(new Exercise(partsOf(events, Entry::key), passingOn(stage.keyCodec())));
+            exercises.add(new Exercise(partsOf(events, Entry::value), passingOn(stage.valueCodec())));
         }
         for (Output<?, ?> output : loaded.job().outputs()) {
             List<Entry> records = sample.results().getOrDefault(output.topic(), List.of());
@@ -117,6 +120,10 @@ final class CodecDrill {
 
     private static Consumer<byte[]> reading(Codec<?> codec) {
         return bytes -> codec.decodeInput(bytes, 0, bytes.length);
+    }
+
+    private static <T> Consumer<byte[]> passingOn(Codec<T> codec) {
+        return bytes -> codec.encode(codec.decode(bytes, 0, bytes.length));
     }
 
     private <T> Consumer<byte[]> rewriting(Codec<T> codec) {

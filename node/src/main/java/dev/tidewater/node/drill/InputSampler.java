@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.time.Envelope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,17 +60,18 @@ public final class InputSampler implements Supplier<InputSample> {
 
     private InputSample sample(JobStatus status) {
         Map<String, List<Entry>> topics = new HashMap<>();
+        Map<String, List<Entry>> internal = new HashMap<>();
         List<RangeStatus> ranges = status.ranges();
         long position = 0;
         for (JobStatus.Stage stage : status.stages()) {
-            if (!stage.senders().isEmpty()) {
-                continue;
-            }
+            boolean isInternal = !stage.senders().isEmpty();
             Map<Integer, Long> committed = ranges.stream()
                     .filter(range -> stage.has(range.range()))
                     .collect(Collectors.toMap(range -> stage.indexOf(range.range()), RangeStatus::offset, Math::min));
             committed.values().removeIf(offset -> offset <= 0);
-            position += committed.values().stream().mapToLong(Long::longValue).sum();
+            position += isInternal
+                    ? 0
+                    : committed.values().stream().mapToLong(Long::longValue).sum();
             List<Integer> indexes = new ArrayList<>(committed.keySet());
             Collections.shuffle(indexes);
             List<Entry> entries = new ArrayList<>();
@@ -79,26 +81,35 @@ public final class InputSampler implements Supplier<InputSample> {
                         .filter(site -> site.partition().equals(partition))
                         .map(CallSite::offset)
                         .collect(Collectors.toSet());
-                read(partition, committed.getOrDefault(index, 0L), RECORDS_PER_PARTITION, skipped, entries);
+                read(
+                        partition,
+                        committed.getOrDefault(index, 0L),
+                        isInternal ? RESULTS_PER_OUTPUT : RECORDS_PER_PARTITION,
+                        isInternal,
+                        skipped,
+                        entries);
             }
-            if (!entries.isEmpty()) {
+            if (isInternal) {
+                internal.put(stage.name(), entries);
+            } else if (!entries.isEmpty()) {
                 topics.put(stage.topic(), entries);
             }
         }
-        return new InputSample(topics, topics.isEmpty() ? Map.of() : newestResults(), position);
+        return new InputSample(topics, internal, topics.isEmpty() ? Map.of() : newestResults(), position);
     }
 
     private Map<String, List<Entry>> newestResults() {
         Map<String, List<Entry>> results = new HashMap<>();
         for (String topic : outputs) {
             List<Entry> entries = new ArrayList<>();
-            read(new Partition(topic, 0), Long.MAX_VALUE, RESULTS_PER_OUTPUT, Set.of(), entries);
+            read(new Partition(topic, 0), Long.MAX_VALUE, RESULTS_PER_OUTPUT, false, Set.of(), entries);
             results.put(topic, entries);
         }
         return results;
     }
 
-    private void read(Partition partition, long limit, int count, Set<Long> skipped, List<Entry> into) {
+    private void read(
+            Partition partition, long limit, int count, boolean isInternal, Set<Long> skipped, List<Entry> into) {
         Log.Extent extent = this.<Log.Extent>ask(then -> log.estimateExtent(partition, then))
                 .orElse(new Log.Extent(0, 0));
         long until = Math.min(limit, extent.end());
@@ -112,9 +123,13 @@ public final class InputSampler implements Supplier<InputSample> {
                 return;
             }
             for (int i = 0; i < records.count() && records.offsets()[i] < until; i++) {
+                if (isInternal && !Envelope.holdsEvent(records, i)) {
+                    continue;
+                }
+                int envelope = isInternal ? Envelope.headerBytes(records, i) : 0;
                 Entry entry = new Entry(
                         copy(records, records.keyStarts()[i], records.keyLengths()[i]),
-                        copy(records, records.valueStarts()[i], records.valueLengths()[i]),
+                        copy(records, records.valueStarts()[i] + envelope, records.valueLengths()[i] - envelope),
                         OutputRecords.headersOf(records, i, OutputRecords.MOST_INPUT_HEADERS)
                                 .orElse(List.of()));
                 bytes += entry.bytes();

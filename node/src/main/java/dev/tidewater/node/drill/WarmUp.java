@@ -118,6 +118,9 @@ public final class WarmUp {
             InputSample sample = samples.get();
             if (!sample.isEmpty() && sample.position() != drilledPosition) {
                 drillCodecs(sample);
+                if (drilledPosition < 0) {
+                    LOG.info("The job's codecs have warmed up on {} records of input", sample.size());
+                }
                 if (loaded.allowsWarmUp()) {
                     // Its own, since a function may keep scratch fields or a cache that the real one must not see.
                     copy = copy == null ? loaded.another().get() : copy;

@@ -15,6 +15,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.time.Envelope;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -32,18 +33,37 @@ class InputSamplerTest {
                 log.trim(clicks, 2, _ -> {});
             });
 
-            InputSample sample =
-                    new InputSampler(loop, log, then -> then.accept(Result.ok(committedUpTo(5))), List.of()).get();
+            InputSample sample = new InputSampler(
+                            loop, log, then -> then.accept(Result.ok(committedUpTo(5, List.of()))), List.of())
+                    .get();
 
             assertThat(sample.topics().get("clicks")).map(Entry::value).containsExactly(new byte[] {2}, new byte[] {4});
         }
     }
 
-    private static JobStatus committedUpTo(long offset) {
+    @Test
+    void ofAnInternalTopicOnlyEventsAreSampledAndWithoutTheirEnvelopes() {
+        try (EventLoop loop = new EventLoop("sampler-test", _ -> {})) {
+            MemoryLog log = new MemoryLog(loop, 1, _ -> true);
+            Partition clicks = new Partition("clicks", 0);
+            loop.execute(() -> {
+                log.add(clicks, null, Envelope.ofMarks(List.of()));
+                log.add(clicks, new byte[] {1}, Envelope.ofEvent(0, new byte[] {7}));
+            });
+            JobStatus status = committedUpTo(2, List.of("earlier"));
+
+            InputSample sample = new InputSampler(loop, log, then -> then.accept(Result.ok(status)), List.of()).get();
+
+            assertThat(sample.topics()).isEmpty();
+            assertThat(sample.internal().get("clicks")).map(Entry::value).containsExactly(new byte[] {7});
+        }
+    }
+
+    private static JobStatus committedUpTo(long offset, List<String> senders) {
         return new JobStatus(
                 "job",
                 new Address("controller:1"),
-                List.of(new JobStatus.Stage("clicks", "clicks", new StageIds(0, 1, List.of()), false, List.of())),
+                List.of(new JobStatus.Stage("clicks", "clicks", new StageIds(0, 1, List.of()), false, senders)),
                 1,
                 new JobStatus.Capacity("", 1, Optional.empty()),
                 false,

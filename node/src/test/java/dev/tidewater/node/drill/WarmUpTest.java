@@ -112,20 +112,24 @@ class WarmUpTest {
     }
 
     @Test
-    void ofAJobThatHasNotAllowedItOnlyTheCodecsOfItsInputAreRunAndOnlyUntilTheWorkerIsNeeded() {
+    void ofAJobThatHasNotAllowedItOnlyTheCodecsOfWhatItReadsAreRunAndOnlyUntilTheWorkerIsNeeded() {
         allowsWarmUp = false;
         CountingCodec ofInput = new CountingCodec();
         CountingCodec ofOutput = new CountingCodec();
+        CountingCodec between = new CountingCodec();
+        Output<String, String> onward = Output.internal("onward", Codecs.STRING, between);
         input.set(sampleOf("/home"));
         WarmUp warmUp = begin(() -> Job.reading("clicks", Codecs.STRING, ofInput)
-                .writing(Output.appends("views", Codecs.STRING, ofOutput))
-                .process((_, _, _) -> calls.incrementAndGet()));
+                .writing(Output.appends("views", Codecs.STRING, ofOutput), onward)
+                .process((_, _, _) -> calls.incrementAndGet())
+                .then(Job.reading(onward).process((_, _, _) -> calls.incrementAndGet())));
 
         await().atMost(PATIENCE).until(() -> warmUp.isWarm() && ofInput.decoded.get() > 1000);
         warmUp.stop();
         await().atMost(PATIENCE)
                 .until(() -> Thread.getAllStackTraces().keySet().stream()
                         .noneMatch(thread -> thread.getName().equals("warm-up")));
+        assertThat(between.decoded).hasValueGreaterThan(900);
         assertThat(ofOutput.decoded).hasValue(0);
         assertThat(calls).hasValue(0);
     }
@@ -174,7 +178,7 @@ class WarmUpTest {
         List<Entry> entries = Stream.of(pages)
                 .map(page -> new Entry(Codecs.STRING.encode("ann"), Codecs.STRING.encode(page), List.of()))
                 .toList();
-        return new InputSample(Map.of("clicks", entries), Map.of("views", entries), 1);
+        return new InputSample(Map.of("clicks", entries), Map.of("onward", entries), Map.of("views", entries), 1);
     }
 
     private WarmUp begin(Supplier<Job> jobs) {
