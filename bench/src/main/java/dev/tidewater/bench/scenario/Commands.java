@@ -38,6 +38,7 @@ public final class Commands {
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),
+                        new Sick(),
                         new Ladder(),
                         new Nexmark.Q3(),
                         new Nexmark.Q5(),

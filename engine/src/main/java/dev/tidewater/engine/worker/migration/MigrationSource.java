@@ -63,15 +63,13 @@ public final class MigrationSource {
                                 fetch.touches(),
                                 state.openFetches().add(reply)));
             case Request.ReadSpan read ->
-                pacer.answer(
-                        CopyRank.SPANS,
-                        pacer.usualBytes(),
-                        () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
+                givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> sections(state, read));
             case Request.ReadWorkingSet read ->
-                pacer.answer(
+                givePiece(
                         partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
-                        pacer.usualBytes(),
-                        () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
+                        read.epoch(),
+                        reply,
+                        state -> workingSet(state, read));
             case Request.ReadRun read
             when !canGive(read) ->
                 reply.accept(
@@ -79,6 +77,15 @@ public final class MigrationSource {
             case Request.ReadRun read ->
                 pacer.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> readRun(read, reply));
         }
+    }
+
+    private void givePiece(CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
+        MigrationThrottle pacer = facilities.pacer();
+        Consumer<Response> charged = reply.andThen(given -> pacer.chargeFor(rank, given));
+        pacer.answer(
+                rank,
+                MigrationThrottle.UNKNOWN_BYTES,
+                () -> with(epoch, reply, state -> charged.accept(piece.apply(state))));
     }
 
     private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {
