@@ -56,6 +56,7 @@ abstract class StagedMaps {
 
     long pageBytes;
     boolean losesWorkingSets;
+    int workingSetPieces;
 
     private final Operator operator;
     private final Map<String, Map<Long, Long>> maps = new HashMap<>();
@@ -203,6 +204,7 @@ abstract class StagedMaps {
                                 ROUND_TRIP_MILLIS * Timeline.MILLIS,
                                 () -> ports.network().send(peer, lane, message));
             } else if (!losesWorkingSets || !(response instanceof Response.WorkingSet)) {
+                workingSetPieces += response instanceof Response.WorkingSet ? 1 : 0;
                 ports.network().send(peer, lane, message);
             }
         }

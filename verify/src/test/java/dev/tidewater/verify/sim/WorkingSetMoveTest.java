@@ -2,10 +2,11 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.verify.sim.world.Timeline;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Keys walk through large maps, of which their owner has only excerpts in memory. A piece of a move takes 13 s. */
+/** Keys walk through large maps, of which their owner has only excerpts in memory. */
 class WorkingSetMoveTest extends StagedMaps {
     private static final int KEYS = 40;
     private static final int PLACE = 1_000;
@@ -49,11 +50,16 @@ class WorkingSetMoveTest extends StagedMaps {
     void theWorkingSetPassesAnOwnerThatNeverGotItButNotTheKeysThatThisOwnerWrote() {
         losesWorkingSets = true;
         moveToAnotherWorker();
-        send(0, PLACE, 1);
+        // This owner then has no excerpts of the key, so only the stale copy is offered in the second pass.
+        send(0, 0, 2_000);
         millisUntilAnswered();
         losesWorkingSets = false;
+        workingSetPieces = 0;
         moveToAnotherWorker();
-        runMillis(60_000);
+        // Each of the two earlier owners sends its briefs, and then the rest.
+        world.timeline().runUntil(() -> workingSetPieces == 4, 200 * Timeline.SECONDS);
+        runMillis(100);
+        assertThat(workingSetPieces).isEqualTo(4);
         pageSenders.clear();
 
         sendToEveryKey(PLACE);
