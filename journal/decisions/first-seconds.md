@@ -43,6 +43,7 @@ This ran the plain job, on one core a worker. Each row is one run, with the chan
 | [the new steering](steering-a-copy.md), and warm codecs | 283 | 16% | 214 over the steady p99; this and later rows have the default warm-up |
 | briefs | 242 | 34% | the source's time for sending first touches fell from 98 to 45 ms a second |
 | a floor for briefs, and the bulk lane's thread | 704 | not reported | at a load of 130, and stopped before its answers were checked |
+| nothing lesser between briefs; also cheaper misses | 362 | 17% | with tests on the same cores; first touches ended after 2.5 s instead of 4 |
 
 ## Not built
 - **Flipping a new owner's ranges one after another.** It would divide the misses of the first second by the number of ranges, for a second state machine in the controller. With briefs, misses should end in about two seconds,

@@ -43,4 +43,5 @@ The two remedies went in together, so we do not know what each gains. The aim of
 
 ## Prefetches
 Keys ask for their next pages just as a quarter hour begins. With no move at all, local reads then took 30% of a one-core worker whose events were seconds behind. We have not split that into prefetches and misses.
-Prefetches now get only the loop's spare time, and the rest wait in a queue. They used to be dropped during a move, which made misses of them later. The gain has not been measured.
+Prefetches now get only the loop's spare time, and the rest wait in a queue. They used to be dropped during a move, which made misses of them later.
+In the [same benchmark](first-seconds.md#figures), the worst second of a quarter hour with no rescale, after two moves, fell from 5.1 s to 120 ms. Those are single runs, and misses became cheaper between them too.

@@ -60,6 +60,8 @@ class WorkingSetMoveTest extends StagedMaps {
         world.timeline().runUntil(() -> workingSetPieces == 4, 200 * Timeline.SECONDS);
         runMillis(100);
         assertThat(workingSetPieces).isEqualTo(4);
+        send(0, PLACE, 1);
+        millisUntilAnswered();
         pageSenders.clear();
 
         sendToEveryKey(PLACE);
