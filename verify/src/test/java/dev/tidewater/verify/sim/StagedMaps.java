@@ -57,6 +57,7 @@ abstract class StagedMaps {
     long pageBytes;
     boolean losesWorkingSets;
     int workingSetPieces;
+    String lateWithWorkingSets = "";
 
     private final Operator operator;
     private final Map<String, Map<Long, Long>> maps = new HashMap<>();
@@ -203,9 +204,12 @@ abstract class StagedMaps {
                         .schedule(
                                 ROUND_TRIP_MILLIS * Timeline.MILLIS,
                                 () -> ports.network().send(peer, lane, message));
-            } else if (!losesWorkingSets || !(response instanceof Response.WorkingSet)) {
-                workingSetPieces += response instanceof Response.WorkingSet ? 1 : 0;
+            } else if (!(response instanceof Response.WorkingSet)) {
                 ports.network().send(peer, lane, message);
+            } else if (!losesWorkingSets) {
+                workingSetPieces++;
+                long delayNanos = machine.host().equals(lateWithWorkingSets) ? Timeline.SECONDS : 0;
+                ports.loop().schedule(delayNanos, () -> ports.network().send(peer, lane, message));
             }
         }
 

@@ -49,19 +49,17 @@ class WorkingSetMoveTest extends StagedMaps {
     @Test
     void theWorkingSetPassesAnOwnerThatNeverGotItButNotTheKeysThatThisOwnerWrote() {
         losesWorkingSets = true;
-        moveToAnotherWorker();
-        // This owner then has no excerpts of the key, so only the stale copy is offered in the second pass.
-        send(0, 0, 2_000);
+        // The stale copy of the key must be the last to arrive.
+        lateWithWorkingSets = moveToAnotherWorker().host();
+        send(0, PLACE, 1);
         millisUntilAnswered();
         losesWorkingSets = false;
         workingSetPieces = 0;
         moveToAnotherWorker();
         // Each of the two earlier owners sends its briefs, and then the rest.
         world.timeline().runUntil(() -> workingSetPieces == 4, 200 * Timeline.SECONDS);
-        runMillis(100);
+        runMillis(1_100);
         assertThat(workingSetPieces).isEqualTo(4);
-        send(0, PLACE, 1);
-        millisUntilAnswered();
         pageSenders.clear();
 
         sendToEveryKey(PLACE);
