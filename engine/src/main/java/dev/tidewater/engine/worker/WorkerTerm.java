@@ -460,6 +460,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             range.tick();
             bytesToMove += range.bytesToMove();
         }
+        facilities.pacer().onStoreReads(facilities.shelf().files().storeReads());
         facilities.pacer().tick(bytesToMove, workshop.committer().commitStalledNanos());
         snapshots.startDue(workshop.committer().counted());
         wake();

@@ -67,12 +67,14 @@ final class DryRun {
 
     private List<String> disksTooSmall(Proposal.Change change) {
         Map<Term, Long> bytes = new TreeMap<>();
+        holdings.current()
+                .forEach(held -> held.owner().ifPresent(owner -> bytes.merge(owner, held.bytes(), Long::sum)));
         for (Placement placement : change.layout()) {
-            state.currentIn(placement.range())
-                    .forEach(earlier -> bytes.merge(
-                            placement.owner(),
-                            holdings.bytesOf(earlier, placement.range().slice()),
-                            Long::sum));
+            for (EpochState earlier : state.currentIn(placement.range()).toList()) {
+                long moved = holdings.bytesOf(earlier, placement.range().slice());
+                bytes.merge(earlier.owner(), -moved, Long::sum);
+                bytes.merge(placement.owner(), moved, Long::sum);
+            }
         }
         List<String> warnings = new ArrayList<>();
         bytes.forEach((worker, needed) -> {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.PackedKey;
@@ -42,13 +43,15 @@ public final class MigrationSource {
         this.closedEpochs = closedEpochs;
     }
 
-    /** Whether a new owner has lately asked for recent changes or a working set. */
+    /** Whether a new owner has lately asked for recent changes or a working set. That set's read-ahead comes at leisure, and does not count. */
     public boolean isSendingFromMemory() {
         return facilities.ports().loop().nanos() < sendingFromMemoryUntilNanos;
     }
 
     public void serve(Request.OfSource request, Consumer<Response> reply) {
-        if (request instanceof Request.ReadSpan || request instanceof Request.ReadWorkingSet) {
+        if (request instanceof Request.ReadSpan
+                || (request instanceof Request.ReadWorkingSet read
+                        && !read.pass().equals(Optional.of(Pass.REST)))) {
             sendingFromMemoryUntilNanos = facilities.ports().loop().nanos()
                     + facilities.settings().failureTimeout().toNanos();
         }
