@@ -13,8 +13,10 @@ public final class GracefulShutdown {
     /** Several times what a standby controller needs to take over. */
     private static final int TIMEOUTS_WITHOUT_CONTROLLER = 10;
 
-    /** A peer is far quicker than the store, so it serves for 15 s by default. That is within the shortest notice of a spot machine. */
-    private static final int TIMEOUTS_BEFORE_EARLY_EXIT = 10;
+    /** A peer is far quicker than the store, so it serves its files for this long. A spot machine gets 30 s of notice or more. */
+    private static final Duration MAX_TIME_TO_SERVE = Duration.ofSeconds(15);
+
+    private static final int TIMEOUTS_TO_SERVE = 10;
 
     private static final Duration TIME_TO_PUBLISH = Duration.ofMillis(1_500);
 
@@ -61,8 +63,10 @@ public final class GracefulShutdown {
                         * settings.failureTimeout().toNanos()) {
             giveUp(Outcome.NO_CONTROLLER);
         } else {
-            if (loop.nanos() - startNanos
-                    >= TIMEOUTS_BEFORE_EARLY_EXIT * settings.failureTimeout().toNanos()) {
+            long serveNanos = Math.min(
+                    MAX_TIME_TO_SERVE.toNanos(),
+                    TIMEOUTS_TO_SERVE * settings.failureTimeout().toNanos());
+            if (loop.nanos() - startNanos >= serveNanos) {
                 earlyExit.ifPossible(() -> giveUp(Outcome.DRAINED));
             }
             loop.schedule(settings.tickInterval(), this::watch);

@@ -258,8 +258,10 @@ final class SstCopy {
             return isInLineage(layer) && !facilities.shelf().cache().isLeftOut(layer);
         }
 
+        /** Other entries only make misses cheaper, and must not hold up the working set's threads. */
         private Tasks.Kind kindOfTask() {
-            return facilities.pacer().isUnpaced(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+            boolean isNeededByAll = layer.run().family() != ColumnFamily.ENTRIES || restore.awaits(layer);
+            return facilities.pacer().isUnpaced(rank()) && isNeededByAll ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         }
 
         private int chunkBytes() {
@@ -314,7 +316,7 @@ final class SstCopy {
         /** Events will ask for their keys' values, and for entries that were read or written lately. */
         private boolean isLostWorkingSet() {
             long snapshotBytes = facilities.settings().snapshotJournalBytes();
-            long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
+            long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 2;
             return holder().isEmpty() && (layer.bytes() <= mostBytes || restore.awaits(layer));
         }
 
