@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import java.time.Duration;
 import java.util.Comparator;
@@ -20,6 +21,12 @@ import java.util.function.Supplier;
  * and not received.
  */
 public final class MigrationThrottle {
+    /**
+     * The size of a piece that is {@linkplain #chargeFor charged} once it exists. A chain of orders leaves hundreds of tiny spans, and
+     * a range may be stopped until it has them, so they must not count as a chunk each.
+     */
+    static final int UNKNOWN_BYTES = 0;
+
     /** A busy loop comes to its timers late, and the copy may make up for that much. */
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -63,6 +70,7 @@ public final class MigrationThrottle {
     private final Map<Long, Flight> flights = new HashMap<>();
     private LoadWindow window;
     private long nextSerial;
+    private long bytesLeft;
     private long storeReads;
     private long prefetchTurns;
     private boolean scheduled;
@@ -112,6 +120,7 @@ public final class MigrationThrottle {
      */
     public void tick(long bytesToMove, long commitInFlightNanos) {
         leavesAtNanos.ifPresent(pace::onSourceLeaving);
+        bytesLeft = bytesToMove;
         pace.update(bytesToMove, loop.nanos());
         if (window.isOver()) {
             if (!commits.windowHasCommit() && commitInFlightNanos >= window.nanos()) {
@@ -137,8 +146,7 @@ public final class MigrationThrottle {
         return prefetchTurns-- > 0;
     }
 
-    /** The size to assume for a piece whose own is not known beforehand. */
-    int usualBytes() {
+    private int usualBytes() {
         return settings.transferChunkBytes();
     }
 
@@ -160,6 +168,13 @@ public final class MigrationThrottle {
         hurryUntilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
     }
 
+    /** Whether all that is left would cost less than these misses at the store, of which each takes two reads or more. */
+    boolean isCheaperToCopy(int misses) {
+        return settings.transferBytesPerSecond() == 0
+                && bytesLeft > 0
+                && bytesLeft <= 2 * TransferRate.BYTES_PER_STORE_READ * misses;
+    }
+
     boolean isUnpaced(CopyRank rank) {
         return rank.kind() == CopyRank.Kind.LOST_WORKING_SET && loop.nanos() < hurryUntilNanos;
     }
@@ -173,13 +188,31 @@ public final class MigrationThrottle {
     void ask(Supplier<CopyRank> rank, int bytes, Ask ask) {
         long serial = nextSerial++;
         enqueue(new Turn(rank.get(), rank, serial, loop.nanos(), bytes, () -> {
-            flights.put(serial, new Flight(rank.get(), loop.nanos(), bytes));
+            flights.put(serial, new Flight(rank.get(), loop.nanos(), bytes == UNKNOWN_BYTES ? usualBytes() : bytes));
             ask.send(() -> {
                 flights.remove(serial);
                 scheduleTurn();
             });
         }));
         scheduleTurn();
+    }
+
+    void chargeFor(CopyRank rank, Response piece) {
+        charge(
+                rank,
+                switch (piece) {
+                    case Response.Sections span ->
+                        span.sections().stream()
+                                .mapToInt(section -> section.length)
+                                .sum();
+                    // Each piece but the last has cost a chunk's work, even if its search found few keys.
+                    case Response.WorkingSet keys when keys.nextPosition() >= 0 -> usualBytes();
+                    case Response.WorkingSet keys ->
+                        keys.packedKeys().stream()
+                                .mapToInt(key -> key.key().length + key.pages().length)
+                                .sum();
+                    default -> 0;
+                });
     }
 
     private void enqueue(Turn ask) {
@@ -236,13 +269,17 @@ public final class MigrationThrottle {
     }
 
     private void take(Turn turn) {
-        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS)
-                + (long) (turn.bytes() * 1e9 / rate.bytesPerSecondOf(turn.rank()));
-        window.onTransferred(turn.bytes());
+        charge(turn.rank(), turn.bytes());
         if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
             window.onCopyAwaited();
         }
         turn.action().run();
+    }
+
+    private void charge(CopyRank rank, int bytes) {
+        freeAtNanos =
+                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecondOf(rank));
+        window.onTransferred(bytes);
     }
 
     /** An asker that waited any longer would take this node for dead, and send even its misses to the store. */
