@@ -29,7 +29,9 @@ The wrong guess was that sparing the middle files would pay by itself. It made t
 purge rewrote them all. Six bytes and few layers cannot both be had: 800 flushes come between two purges, and keeping those in eight layers takes about four writes of each.
 
 Depth 14 won because a read of one entry passes over most layers by their names, and the store is now asked for [all layers at once](reading-the-store.md). A bill does read every layer,
-so it makes half as many reads again. Values and ranges under 128 MB stay at depth 8.
+so it makes half as many reads again. Values and ranges under 512 MB stay at depth 8.
+
+Limiting depth alone was a mistake for small ranges. After many splits and joins, chaos found 79 files in four ranges of 2.5 MB, where it allows 64. A small range now also keeps to about eight files of a family.
 
 `AgingRange` runs the real compactor on real files at a five-hundredth of the size, with late readings, for 125 days. The disk held 1.16 times the live bytes on average, with 11.6 layers and
 8.7 bytes written for each new one. That count includes each flush's keys, which the model leaves out. At 24% its peak was 1.42, counting the pieces being written, so the threshold became 22%, and `CompactorTest` holds the peak under 1.4.

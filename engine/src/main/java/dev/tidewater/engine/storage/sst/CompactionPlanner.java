@@ -2,11 +2,14 @@ package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.keyspace.Slice;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Divides the compaction of a range into small pieces that share no hash, so that they can run side by side and each counts by itself.
@@ -16,15 +19,19 @@ public final class CompactionPlanner {
     /** The policy looks at so many files' worth at a time, which keeps its work linear in the size of the range. */
     private static final int FILES_PER_COLUMN = 4;
 
+    private static final int MOST_FILES_IF_SMALL = 8;
+
     private final List<SstView> layers;
     private final Predicate<SstView> mayRewrite;
     private final long fileBytes;
+    private final long allBytes;
 
     /** @param newestFirst one family's layers, and any others that a merge must not cross */
     public CompactionPlanner(List<SstView> newestFirst, Predicate<SstView> mayRewrite, long fileBytes) {
         this.layers = newestFirst;
         this.mayRewrite = mayRewrite;
         this.fileBytes = fileBytes;
+        this.allBytes = SstViews.bytes(newestFirst);
     }
 
     /** The inputs of each merge that is due. A file that is chosen anywhere is merged everywhere, or it could not be deleted. */
@@ -39,7 +46,7 @@ public final class CompactionPlanner {
                             || spanOf(chosen, column).isEmpty())
                     .ifPresent(inputs -> inputs.forEach(layer -> chosen.add(layer.run())));
         }
-        return mergesOf(chosen, layers);
+        return chosen.isEmpty() && isSmall() ? mergeOfFragments().stream().toList() : mergesOf(chosen, layers);
     }
 
     /** The merges that only write one layer anew. */
@@ -65,8 +72,27 @@ public final class CompactionPlanner {
         return purges;
     }
 
+    private boolean isSmall() {
+        return allBytes <= FILES_PER_COLUMN * fileBytes;
+    }
+
+    /** Splits and joins leave small files side by side, where they add no depth. This is the cheapest merge into one file that removes the excess. */
+    private Optional<List<SstView>> mergeOfFragments() {
+        for (int count = Math.min(layers.size() - MOST_FILES_IF_SMALL + 1, MOST_FILES_IF_SMALL); count > 1; count--) {
+            int inputs = count;
+            Optional<List<SstView>> cheapest = IntStream.rangeClosed(0, layers.size() - inputs)
+                    .mapToObj(from -> layers.subList(from, from + inputs))
+                    .filter(some -> some.stream().allMatch(mayRewrite) && SstViews.bytes(some) <= mostOutputBytes())
+                    .min(Comparator.comparingLong(SstViews::bytes));
+            if (cheapest.isPresent()) {
+                return cheapest;
+            }
+        }
+        return Optional.empty();
+    }
+
     private CompactionPolicy policyFor(List<SstView> column) {
-        return column.getFirst().run().family() == ColumnFamily.VALUES || SstViews.bytes(column) < fileBytes
+        return column.getFirst().run().family() == ColumnFamily.VALUES || isSmall()
                 ? CompactionPolicy.SHALLOW
                 : CompactionPolicy.DEEP;
     }

@@ -49,6 +49,15 @@ class CompactionPlannerTest {
     }
 
     @Test
+    void smallFilesThatLieSideBySideAreMergedWhenThereAreMany() {
+        for (int part = 0; part < 12; part++) {
+            add(1, 1000 + part, new Slice(part, part + 1));
+        }
+
+        assertThat(merges(_ -> true)).containsExactly(layers.subList(0, 5));
+    }
+
+    @Test
     void oneHugeKeyIsNeverCut() {
         add(8, 10 * FILE_BYTES, new Slice(7, 8));
 
