@@ -35,7 +35,7 @@ Limiting depth alone was a mistake for small ranges. After many splits and joins
 
 `AgingRange` runs the real compactor on real files at a five-hundredth of the size, with late readings, for 125 days. The disk held 1.16 times the live bytes on average, with 11.6 layers and
 8.7 bytes written for each new one. That count includes each flush's keys, which the model leaves out. At 24% its peak was 1.42, counting the pieces being written, so the threshold became 22%, and `CompactorTest` holds the peak under 1.4.
-TURNOVER
+A turnover on real processes has not been run since this change. These runs were also made while depth 14 still began at 128 MB, which does not affect a range of their size.
 
 ## What a lineage costs to say
 An aged range has about 12 files for each live GB. As numbered fields a file takes about 85 bytes, and in `PackedLayers` about 22. The figures below are calculated from those.
