@@ -32,6 +32,9 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Checking a restore](decisions/checking-a-restore.md)
 - [Incremental savepoints](decisions/incremental-savepoints.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
+- [Small files, purged where the dead bytes are](decisions/small-files.md)
+- [Reading the store as an object store](decisions/reading-the-store.md)
+- [The disk as a cache](decisions/disk-as-a-cache.md)
 
 ## Other people's jobs
 - [Timers that move with their range](decisions/timers.md)
@@ -72,6 +75,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Reading a whole history](decisions/whole-histories.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
+- [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)

@@ -6,7 +6,7 @@ also stayed until its last file had been copied, which takes minutes, though the
 
 ## Options
 - **Cache blocks on the disk** as they are read. That follows the real heat, but needs a map of holes for each file, and a way to free a part of one. It was not built.
-- **Refuse plans that do not fit.** A failover cannot be refused, so this would be needed besides, and never instead. A dry run warns, and placement takes no account of disks.
+- **Refuse plans that do not fit.** A failover cannot be refused, so this would be needed besides, and never instead. A dry run warns, and a rescale gives a small disk less where it can.
 - **Leave out whole files**, which [are now small](small-files.md). Reads already fall back to the store file by file, so this needed only a choice, in `DiskCache`. It keeps values, and then the thinnest layers.
 
 A file that stays may take half of the reserve, but one comes back only if it takes none. No copy is deleted, and no range lands without one, until the store has shown the file.

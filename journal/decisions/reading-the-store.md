@@ -23,7 +23,7 @@ The state is smaller and deeper than in the first measurement, and the old build
 | the copy gets at least 512 KiB for each miss at the store | 3.3, 3.9 | 10, 13 | 2,900, 4,200 |
 | layers of up to 16 MB come unpaced; but tests and another cluster were using the same cores | 12.8, 12.6 | 42, 35 | 3,200, 3,400 |
 
-**The target of 1.5 s is missed.** The last row says nothing about its change, and the one before shows fewer requests but no shorter wait. Once misses had ended, the download's best seconds had 440 to 560 MB/s.
+**The target of 1.5 s is missed.** The last row says nothing about its change (`79a27f8d`), so the limit went back to 4 MB; and the one before shows fewer requests but no shorter wait. Once misses had ended, the download's best seconds had 440 to 560 MB/s.
 
 The wrong guess was that round trips were the whole problem. Once they overlap, the processor is the limit: a small read costs about 1 ms of it in a client that is still being compiled, and a megabyte of download 1.5 ms.
 A bill needs nine reads. The first second goes on the journal and the working set, and the bills that have queued by then take as long again. The next things to try are a cheaper client for ranged reads, and a longer warm-up of this one.

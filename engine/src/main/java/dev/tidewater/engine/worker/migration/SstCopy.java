@@ -324,7 +324,7 @@ final class SstCopy {
         /** Events will ask for their keys' values, and for entries that were read or written lately. */
         private boolean isLostWorkingSet() {
             long snapshotBytes = facilities.settings().snapshotJournalBytes();
-            long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 2;
+            long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
             return holder().isEmpty() && (allAwaited || layer.bytes() <= mostBytes || restore.awaits(layer));
         }
 
