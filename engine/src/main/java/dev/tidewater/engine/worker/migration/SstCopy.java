@@ -265,8 +265,10 @@ final class SstCopy {
             return isInLineage(layer) && !facilities.shelf().cache().isLeftOut(layer);
         }
 
+        /** Other entries only make misses cheaper, and must not hold up the working set's threads. */
         private Tasks.Kind kindOfTask() {
-            return facilities.pacer().isUnpaced(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+            boolean isNeededByAll = layer.run().family() != ColumnFamily.ENTRIES || restore.awaits(layer);
+            return facilities.pacer().isUnpaced(rank()) && isNeededByAll ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         }
 
         private int chunkBytes() {
