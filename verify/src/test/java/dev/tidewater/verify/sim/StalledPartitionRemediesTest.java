@@ -80,8 +80,12 @@ class StalledPartitionRemediesTest extends StagedStall {
         pass(2);
         assertThat(owner()).isSameAs(first);
         cluster.machines().stream().filter(machine -> machine != first).forEach(Machine::kill);
+        SimPartition stalled = cluster.kafka().partitions(OUTPUT).get(STALLED.index());
+        long before = stalled.writtenEnd();
         end.run();
-        pass(2);
+        world.timeline().runUntil(() -> stalled.writtenEnd() > before, 10 * SECONDS);
+        // A later commit would carry the backlog anew, without what has just been published.
+        world.timeline().runFor(SECONDS / 4);
 
         loseTheEvidence();
         first.kill();

@@ -2,19 +2,19 @@ package dev.tidewater.verify.sim.clients;
 
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.World;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.RemedyAnswer;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +46,9 @@ public final class OutputOperator {
                     follow(partition.substring(0, partition.lastIndexOf('-')), recordIsRefused);
                 }
             }
-            if (operator.status().stream().anyMatch(job -> job.has(OutputProblem.OUTPUT_TAIL_LOST) || job.problems().stream().anyMatch(this::isOfOwnResends))) {
+            if (operator.status().stream()
+                    .anyMatch(job -> job.has(OutputProblem.OUTPUT_TAIL_LOST)
+                            || job.problems().stream().anyMatch(this::isOfOwnResends))) {
                 operator.client().remedy(new Remedy.AcceptLoss(), true, answer -> LOG.info("accepted: {}", answer));
             }
             start();
@@ -65,7 +67,9 @@ public final class OutputOperator {
         Remedy remedy = new Remedy.ResumeOutput(topic, Optional.empty(), skip, Optional.empty());
         operator.client().remedy(remedy, dice.chance(0.8), answer -> {
             LOG.info("{}: {}", remedy, answer);
-            if (!skip && answer instanceof Result.Ok<RemedyAnswer>(RemedyAnswer given) && given.kind() == RemedyAnswer.Kind.APPLIED) {
+            if (!skip
+                    && answer instanceof Result.Ok<RemedyAnswer>(RemedyAnswer given)
+                    && given.kind() == RemedyAnswer.Kind.APPLIED) {
                 resentTopics.add(topic);
             }
         });
@@ -73,7 +77,10 @@ public final class OutputOperator {
 
     /** The job may find a repeat that this operator has ordered. A report of one in any other topic stays, and fails the run. */
     private boolean isOfOwnResends(Problem problem) {
-        List<String> topics = REPEAT.matcher(problem.text()).results().map(found -> found.group(1)).toList();
+        List<String> topics = REPEAT.matcher(problem.text())
+                .results()
+                .map(found -> found.group(1))
+                .toList();
         return problem.is(OutputProblem.RESULTS_REPEATED) && !topics.isEmpty() && resentTopics.containsAll(topics);
     }
 }
