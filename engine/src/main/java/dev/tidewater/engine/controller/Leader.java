@@ -28,6 +28,8 @@ import dev.tidewater.engine.controller.remedies.Remedies;
 import dev.tidewater.engine.controller.remedies.RepeatedResults;
 import dev.tidewater.engine.controller.remedies.SchemaRejecter;
 import dev.tidewater.engine.controller.remedies.StoreAcceptor;
+import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
+import dev.tidewater.engine.controller.savepoints.SavepointScheduler;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.status.StatusBuilder;
 import dev.tidewater.engine.controller.storage.ControlCopies;
@@ -95,6 +97,7 @@ final class Leader implements RpcEndpoint.Handler {
             LeaderContext unguarded,
             JobId id,
             Scaling scaling,
+            Optional<SavepointSchedule> schedule,
             Site site,
             ControllerPoll controllers,
             StandbyRoster overheard,
@@ -164,6 +167,8 @@ final class Leader implements RpcEndpoint.Handler {
         parts.reporting(detector::problems);
         parts.onStart(collector::start);
         parts.onStart(savepoints::start);
+        schedule.map(it -> new SavepointScheduler(context, savepoints, it))
+                .ifPresent(scheduler -> parts.onStart(scheduler::start).reporting(scheduler::problems));
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
@@ -174,11 +179,12 @@ final class Leader implements RpcEndpoint.Handler {
             LeaderContext context,
             JobId id,
             Scaling scaling,
+            Optional<SavepointSchedule> schedule,
             Site site,
             ControllerPoll controllers,
             StandbyRoster overheard,
             long generation) {
-        Leader leader = new Leader(context, id, scaling, site, controllers, overheard, generation);
+        Leader leader = new Leader(context, id, scaling, schedule, site, controllers, overheard, generation);
         context.decisions().beforeEach(event -> {
             leader.copies.onEvent(event);
             leader.overview.onEvent(event);

@@ -14,14 +14,16 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Rewrites a checkpoint's runs and spans as one new run of each family, under another owner's names. It reads the runs
- * from this worker's disk where they are there and from the store otherwise, so any worker can copy any checkpoint.
+ * Turns a checkpoint into one that needs only a savepoint's files. With a pool, its runs are copied as they are, and its spans become
+ * new runs above them. Without one, or if the store has damaged a run, everything is merged into one new run of each family. That reads
+ * from this worker's disk what is there and the rest from the store, so any worker can copy any checkpoint.
  */
 public final class ManifestRewrite {
     private final LocalSstFiles shelf;
     private final String instance;
     private final Checkpoint source;
     private final Backoff backoff;
+    private final Optional<PoolCopies> pool;
 
     /** Is read by the copy's own thread. */
     private volatile boolean cancelled;
@@ -29,7 +31,9 @@ public final class ManifestRewrite {
     private boolean holding = true;
 
     /** @param instance starts the names of the new runs */
-    public ManifestRewrite(Loop loop, LocalSstFiles shelf, String instance, Checkpoint source) {
+    public ManifestRewrite(
+            Loop loop, LocalSstFiles shelf, String instance, Checkpoint source, Optional<PoolCopies> pool) {
+        this.pool = pool;
         this.shelf = shelf;
         this.instance = instance;
         this.source = source;
@@ -40,16 +44,39 @@ public final class ManifestRewrite {
 
     /** Tries until it has uploaded the runs or is cancelled. */
     public void start(List<LsmMaintenance.Inherited> spans, Consumer<Checkpoint> then) {
-        if (cancelled) {
+        Consumer<List<SstView>> finish = layers -> {
+            letGo();
+            then.accept(source.withLineage(layers, List.of()));
+        };
+        Runnable mergeAll = () -> write(Tasks.Kind.LONG_MERGE, (name, family) -> merge(name, family, spans), finish);
+        if (pool.isEmpty()) {
+            mergeAll.run();
             return;
         }
-        shelf.draft(instance, ColumnFamily.ofState(), Tasks.Kind.LONG_MERGE, backoff, () -> !cancelled)
-                .onSaved(layers -> {
-                    letGo();
-                    then.accept(source.withLineage(layers, List.of()));
-                })
-                .onFailed(() -> start(spans, then))
-                .write((name, family) -> write(name, family, spans));
+        write(
+                Tasks.Kind.UPKEEP,
+                (name, family) -> fold(name, family, spans),
+                folded -> copyBeneath(folded, finish, mergeAll));
+    }
+
+    private void copyBeneath(List<SstView> folded, Consumer<List<SstView>> then, Runnable otherwise) {
+        pool.orElseThrow()
+                .copy(
+                        source.layers(),
+                        backoff,
+                        () -> cancelled,
+                        pooled -> pooled.map(copies -> shelf.packed(Stream.concat(folded.stream(), copies.stream())
+                                        .toList()))
+                                .ifPresentOrElse(then, otherwise));
+    }
+
+    private void write(Tasks.Kind kind, SstDraft.Recipe recipe, Consumer<List<SstView>> then) {
+        if (!cancelled) {
+            shelf.draft(instance, ColumnFamily.ofState(), kind, backoff, () -> !cancelled)
+                    .onSaved(then)
+                    .onFailed(() -> write(kind, recipe, then))
+                    .write(recipe);
+        }
     }
 
     public Optional<String> problem() {
@@ -61,14 +88,21 @@ public final class ManifestRewrite {
         letGo();
     }
 
-    private Optional<SstFile> write(String name, ColumnFamily family, List<LsmMaintenance.Inherited> spans)
+    private Optional<SstFile> fold(String name, ColumnFamily family, List<LsmMaintenance.Inherited> spans)
+            throws IOException {
+        return shelf.files()
+                .fold(
+                        name,
+                        family,
+                        source.range().slice(),
+                        spans.stream().flatMap(LsmMaintenance::withinSlice).toList());
+    }
+
+    private Optional<SstFile> merge(String name, ColumnFamily family, List<LsmMaintenance.Inherited> spans)
             throws IOException {
         String scratch = "spans-of-" + name;
         try {
-            List<byte[]> sections =
-                    spans.stream().flatMap(LsmMaintenance::withinSlice).toList();
-            Optional<SstFile> folded =
-                    shelf.files().fold(scratch, family, source.range().slice(), sections);
+            Optional<SstFile> folded = fold(scratch, family, spans);
             List<SstView> layers = Stream.concat(
                             folded.stream().map(run -> new SstView(run, run.slice())),
                             source.layers().stream().filter(layer -> layer.run().family() == family))
