@@ -18,3 +18,34 @@ The plain job on `828bf9d5`, with only the rehearsed fetches. One run each; the 
 
 Each new owner had both cores full for up to ten seconds. So the next question is what it spends them on, with the new pacer, warm-up
 and working sets in place and a profiler on every worker.
+
+## Second run
+At `7d577a40`. It found a bug that no simulated or short run could: an idle spare never heard the answers to its pings, so it went
+[on probation](../decisions/slow-workers.md#wrong-guesses), and both grows began with seven workers. One fleet's grow never ended.
+
+| case | no rescale | grow | shrink |
+| --- | ---: | ---: | ---: |
+| public | 1,134 | 1,397 | |
+| bursts | 1,715; it was 4,989 in the first run | 1,298 or more | 4,440 |
+| bills | 35,258 | | |
+
+A new owner's machine was only 50 to 85% busy, but its engine thread was full of misses, at about 77 µs each. The pacer had slowed the keys'
+briefs to 4 MB/s for 12 s, so nearly every key came by a miss. The search for held monitors at each park took 15% of that thread.
+With no rescale, prefetches took the cores as a quarter hour began. We did not find why the bills were so late.
+
+## Third run
+At `d2b60678`, in which briefs are [never slowed](../decisions/first-seconds.md), prefetches wait for spare time, and a cold key's usual pages are loaded
+before its call. By the profile, a brief costs far less than a miss, so we expected a floor of 80 MB/s to beat the 14 that was built. Each fleet had one.
+
+| case | floor | no rescale | grow | shrink |
+| --- | ---: | ---: | ---: | ---: |
+| public | 14 MB/s | 178 | 186 | 163 |
+| public | 80 MB/s | 218 | 1,773 | 455 |
+| bills | 14 MB/s | 465 | 1,186 | 2,685 or more |
+| orders | 80 MB/s | 2,361 | 2,212 | a broker's machine was lost |
+
+That guess was not borne out, so 14 stays. It was not a fair trial either: one new owner of the second fleet lost 19 to 32% of its cores to its host
+in those seconds. The higher floor only ever reached 33 MB/s. On old owners, G1's refinement threads took 13 to 26% of the process's time.
+
+While the history was loaded, both jobs were overloaded and made a plan to spread hot ranges. Its copy then crawled until the backlog was gone, so it did not help.
+None of these three runs was taken to its end, where the last answers are checked.
