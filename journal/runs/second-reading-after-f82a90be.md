@@ -8,6 +8,7 @@ A tester who wrote none of these changes tried to break them. Everything ran on 
 | `RandomStateTest`, seeds 3 and 6 | Ranges stood still for over 600 simulated seconds | Fixed; see [below](#tiny-spans) |
 | `chaos --seed 77001` on `e85a3c54`, 150 s, 300 events/s, with reassignments, a deposed broker, and compacted, purged and expired outputs | All 110,737 events were right through 18 faults. P7 failed: four ranges at rest kept 87 files on disks and 78 in the store, where 64 are allowed | **Open.** The run had 15 splits and merges. Compaction limits the depth of layers, and never merges those that lie side by side, as was so in `f82a90be`. That is the likely cause, but it is not proved |
 | `RecreatedOutputIT`, once in CI | A skip gave up results that had only been held back | Fixed, as [O4](../bugs/bug-O4-held-results-count-as-in-doubt.md) |
+| `simulate --job OUTPUTS --seed 7`, with the fix of O4 | The operator resent records to a topic that had been created again. The job reported them as repeats, truly, and the simulated operator never accepted that | The operator was mended; see below |
 | Five joins in one job, through a grow, a pause, an outage of 7 s and a shrink | Of 13,040 events each, `joinAsOf` and a `join` with a transactional table got all right. A `join` with an aggregated table gave 2 a later row, during the pause | Probably the rule for events with old timestamps, which cannot tell them from events that their sender held up. A second run did not repeat it |
 | The same run | With `inTimeOrder()` before the stream, 797 events got the row of the time when their timer fired. With it before the table, 367 missed a change that was still held | By design |
 | That second run, with two joins | 36 of 44,320 events got a later row. All were among the job's first | A job counts as new until it has noticed its stream's first record |
@@ -61,3 +62,4 @@ Not run: the trials and traps of `promises/`, fencing tokens on real processes, 
 ## Tests that changed
 - `ChangedCodecTest` passed only while its second worker joined before the controller had heard of the undeclared state. It now gives the operator's word, and still demands the block.
 - `SmallHeapIT` demanded no problem at the moment when a backlog was done. It now allows only that the worker is behind, and then demands that this ends.
+- `OutputOperator` now accepts a report of repeated results, but only for topics to which it has itself ordered a resend. `ExactlyOnceChecker` still judges every record.
