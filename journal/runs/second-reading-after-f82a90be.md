@@ -9,6 +9,7 @@ A tester who wrote none of these changes tried to break them. Everything ran on 
 | `chaos --seed 77001` on `e85a3c54`, 150 s, 300 events/s, with reassignments, a deposed broker, and compacted, purged and expired outputs | All 110,737 events were right through 18 faults. P7 failed: four ranges at rest kept 87 files on disks and 78 in the store, where 64 are allowed | **Open.** The run had 15 splits and merges. Compaction limits the depth of layers, and never merges those that lie side by side, as was so in `f82a90be`. That is the likely cause, but it is not proved |
 | `RecreatedOutputIT`, once in CI | A skip gave up results that had only been held back | Fixed, as [O4](../bugs/bug-O4-held-results-count-as-in-doubt.md) |
 | `simulate --job OUTPUTS --seed 7`, with the fix of O4 | The operator resent records to a topic that had been created again. The job reported them as repeats, truly, and the simulated operator never accepted that | The operator was mended; see below |
+| `LostTailsTest.aWorkerThatWasSeenToExitIsNotWaitedForOnceItsAddressHasGoneSilent` | The leader fenced a killed worker between the closing of its connections and the refusal of a new one. It never counted that refusal, and so waited for the worker's last batches | Fixed: a refusal counts for one tick after the fence |
 | Five joins in one job, through a grow, a pause, an outage of 7 s and a shrink | Of 13,040 events each, `joinAsOf` and a `join` with a transactional table got all right. A `join` with an aggregated table gave 2 a later row, during the pause | Probably the rule for events with old timestamps, which cannot tell them from events that their sender held up. A second run did not repeat it |
 | The same run | With `inTimeOrder()` before the stream, 797 events got the row of the time when their timer fired. With it before the table, 367 missed a change that was still held | By design |
 | That second run, with two joins | 36 of 44,320 events got a later row. All were among the job's first | A job counts as new until it has noticed its stream's first record |
@@ -46,6 +47,7 @@ So two nodes waited for each other until their answers were overdue.
 | `RandomStateTest` | Seeds 1 to 130 |
 | `simulate`, from seed 5000 | 16 each of `LEDGER` and `WORKING_SETS` |
 | `simulate` on `5817c8e7`, from seed 7000 | 12 each of `STALLS`, `OUTPUT_IDS` and `JOINS` |
+| With the fix of O4 | `RecreatedOutputIT` once. From seed 1: `OUTPUTS` 200, `STALLS` 30, `LEDGER` 20, `OUTPUT_IDS` 12, `MAINTENANCE` 12 |
 | 20 planted bugs of joins, codecs, stalls and tokens | All caught, by seed 12 at the latest or by their scripted tests |
 
 Not run: the trials and traps of `promises/`, fencing tokens on real processes, and any repeat of the authors' figures for speed.

@@ -362,7 +362,7 @@ final class Leader implements RpcEndpoint.Handler {
                 .ifPresent(_ -> closingTerms.close(
                         member,
                         from,
-                        new TermCloser.LastHeard(commits, roster.isSeenGone(member.term())),
+                        new TermCloser.LastHeard(commits, () -> roster.isSeenGone(member.term())),
                         (closings, fenceOffset) -> end(member, closings, fenceOffset)));
         decisions.whenDurable(close);
     }

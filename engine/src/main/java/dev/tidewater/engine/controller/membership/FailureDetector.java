@@ -73,7 +73,8 @@ public final class FailureDetector {
     /** One closed connection may be chance. A second, or a refusal to open another, is a process that has gone. */
     public void onDisconnect(Address peer) {
         for (Member member : context.state().members()) {
-            if (member.address().equals(peer)) {
+            if (member.address().equals(peer)
+                    && context.nanos() < roster.of(member.term()).countsDisconnectsUntilNanos) {
                 HeartbeatTracker.Presence presence = roster.of(member.term());
                 long graceNanos = ++presence.disconnects > 1 ? 0 : presence.timeoutNanos / 3;
                 presence.deadlineNanos = Math.min(presence.deadlineNanos, context.nanos() + graceNanos);

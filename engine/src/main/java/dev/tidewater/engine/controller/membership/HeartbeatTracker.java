@@ -29,6 +29,9 @@ public final class HeartbeatTracker {
         int disconnects;
         boolean failed;
 
+        /** A refusal may come just after the fence. Later disconnects prove nothing, since no heartbeat resets their count. */
+        long countsDisconnectsUntilNanos = Long.MAX_VALUE;
+
         /** The assignment that it should have, and since when it has been without it. */
         long neededVersion;
 
@@ -180,6 +183,9 @@ public final class HeartbeatTracker {
     public RecoveryPoint giveUpOn(Member member) {
         Presence presence = of(member.term());
         presence.failed = true;
+        presence.countsDisconnectsUntilNanos = Math.min(
+                presence.countsDisconnectsUntilNanos,
+                context.nanos() + context.settings().tickInterval().toNanos());
         return presence.report.map(Report::recoveryPoint).orElse(member.recoveryPoint());
     }
 

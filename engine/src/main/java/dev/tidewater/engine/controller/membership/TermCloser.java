@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Ends a term: fence first, then read what counted, then publish what it had not. If that last step makes no headway, the term ends
@@ -54,7 +55,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
      * @param commits how many it has said to count
      * @param isGone whether its process was seen to end. Its address may have gone silent since
      */
-    public record LastHeard(long commits, boolean isGone) {}
+    public record LastHeard(long commits, BooleanSupplier isGone) {}
 
     /** What all of a leader's closers share. */
     record Shared(OutputRecovery.Budget budget, ExcessSearches searches, UnfinishedTerms unfinished) {}
@@ -325,7 +326,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (lastCommit < heard.commits()) {
             tail.onCommitsMissing();
         }
-        tail.start(countElections(), heard.isGone(), new LastBatches.Fences(offset, ownFenceOffset));
+        tail.start(countElections(), heard.isGone().getAsBoolean(), new LastBatches.Fences(offset, ownFenceOffset));
         finishOutputs(offset);
         return false;
     }
