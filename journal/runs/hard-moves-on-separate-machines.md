@@ -49,3 +49,14 @@ in those seconds. The higher floor only ever reached 33 MB/s. On old owners, G1'
 
 While the history was loaded, both jobs were overloaded and made a plan to spread hot ranges. Its copy then crawled until the backlog was gone, so it did not help.
 None of these three runs was taken to its end, where the last answers are checked.
+
+## Fourth run
+At `e911c0f1`, with default settings and no profiler, and five cases for each fleet.
+
+| public | no rescale | grow | shrink | shares carried, s | landed, s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| first fleet | 206 | 449 | 247 | 0.56; 0.44 | 142; 85 |
+| second fleet | 183 | 405 | cut short | 0.29 | 117 |
+
+Five of the virtual machines were then lost, among them a store of each fleet. Those stores have no replicas, so neither run could go on.
+That leaves the question whether a run at this size ends with every answer right. One fleet and the public load are enough for it.
