@@ -158,3 +158,6 @@ Two showed at `b92fee4a`.
 With only those two mended, both seeds pass at that commit.
 
 `LEDGER` seed 149 at `64459942` was a third. Its rollout killed three workers in a run with no faults, and the checker objected to their fences. It now excuses just those processes, and only once they are dead.
+
+`LEDGER` seeds 419 and 519 at `efcf9588` were a third. A worker of the older build was rightly refused by a job at level 1, and the simulator
+took that for a refusal of the job's code. It now excuses that one reason, and only for a worker that did join with the older build.

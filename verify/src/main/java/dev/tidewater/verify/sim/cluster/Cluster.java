@@ -34,10 +34,12 @@ import dev.tidewater.verify.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -69,6 +71,7 @@ public final class Cluster {
     private final List<Machine> workers = new ArrayList<>();
     private final Map<String, Integer> lifeEndedByRollout = new HashMap<>();
     private final Map<Long, String> buildsByNonce = new HashMap<>();
+    private final Set<Long> noncesOfOlderBuilds = new HashSet<>();
     private final List<BiConsumer<Machine, Message>> eavesdroppers = new ArrayList<>(List.of(this::noteRefusals));
     private BiConsumer<Machine, CoverageMark> witness = (_, _) -> {};
     private BiConsumer<Machine, Worker> onWorkerStart = (_, _) -> {};
@@ -207,7 +210,11 @@ public final class Cluster {
     private void noteRefusals(Machine controller, Message message) {
         if (message instanceof Message.Join join) {
             buildsByNonce.put(join.nonce(), join.code().build());
-        } else if (message instanceof Message.Unfit(long nonce, String why)) {
+            if (!join.info().featureLevels().equals(FeatureLevels.OF_THIS_BUILD)) {
+                noncesOfOlderBuilds.add(join.nonce());
+            }
+        } else if (message instanceof Message.Unfit(long nonce, String why)
+                && !(noncesOfOlderBuilds.contains(nonce) && Rollout.isRefusalOfOlderBuild(why))) {
             onRefusal.accept(Objects.requireNonNull(buildsByNonce.get(nonce)), why);
         }
     }
