@@ -161,3 +161,7 @@ With only those two mended, both seeds pass at that commit.
 
 `LEDGER` seeds 419 and 519 at `efcf9588` were a third. A worker of the older build was rightly refused by a job at level 1, and the simulator
 took that for a refusal of the job's code. It now excuses that one reason, and only for a worker that did join with the older build.
+
+## A detach that never ended, at `efcf9588`
+In `STOPPED_LEDGER` seeds 8, 29, 35 and 52, and `SAVED_ALARMS` seed 2, a job never let go of its savepoint. An incremental savepoint keeps its working sets,
+and a detach rewrote only values and entries. It now drops those working sets, as it does one that the store has lost.

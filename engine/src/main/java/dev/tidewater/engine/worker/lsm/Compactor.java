@@ -5,7 +5,6 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.CompactionPlanner;
 import dev.tidewater.engine.storage.sst.Purge;
@@ -162,11 +161,8 @@ final class Compactor {
         return new CompactionPlanner(lineage.layersToCompact(family), this::mayMerge, fileBytes);
     }
 
-    /** Lost runs are rewritten as soon as they are here, and so are those of a savepoint that is being detached. */
     private boolean mustBeRewritten(SstView layer) {
-        return ((shelf.detachesSavepoint() && SavepointId.anyOwns(layer.run()))
-                        || shelf.toRewrite().contains(layer.run().name()))
-                && shelf.isInPlace(layer);
+        return shelf.mustBeReplaced(layer) && shelf.isInPlace(layer);
     }
 
     /** No deletion is dropped above a working set, which may also have the deleted entries itself. */

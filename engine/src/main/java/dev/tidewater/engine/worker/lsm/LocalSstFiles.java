@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.SstName;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.DraftDisk;
 import dev.tidewater.engine.storage.sst.SstFile;
@@ -190,8 +191,10 @@ public final class LocalSstFiles {
         detachesSavepoint = true;
     }
 
-    boolean detachesSavepoint() {
-        return detachesSavepoint;
+    /** Whether the store has lost its file, or that belongs to a savepoint which is being detached. */
+    boolean mustBeReplaced(SstView layer) {
+        return (detachesSavepoint && SavepointId.anyOwns(layer.run()))
+                || toRewrite.contains(layer.run().name());
     }
 
     public boolean isHeld(String name) {

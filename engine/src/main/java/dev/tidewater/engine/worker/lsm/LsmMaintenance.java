@@ -285,8 +285,7 @@ public final class LsmMaintenance {
     }
 
     public void mergeIfDue() {
-        if (lineage.layers(ColumnFamily.WORKING_SET).stream()
-                .anyMatch(file -> shelf.toRewrite().contains(file.run().name()))) {
+        if (lineage.layers(ColumnFamily.WORKING_SET).stream().anyMatch(shelf::mustBeReplaced)) {
             dropWorkingSets();
         }
         merges.forEach(Compactor::startIfDue);
