@@ -44,3 +44,7 @@ We did not load in bulk at a key's first miss. In a backlog every key has severa
 ## Smaller changes
 - Fetches to an old owner are 2 ms apart at least, and hold up to 256 queries. In `BurstsTest` that made 13 messages of 38.
 - A peek used to park, which walks the stack for monitors, and then be unwound. That took 19% of the plain job's engine thread under bursts. It is now unwound at once, and a key stops peeking after four that load nothing.
+
+## A planted bug that no longer bit
+`take-a-stale-call` removed the check that a key has not changed since its call began. With rehearsals, over 800 seeds did not catch it. By our reading
+the check has become a second guard, since only a key's next call runs in full. The bug now removes both guards, and seed 4 catches it.
