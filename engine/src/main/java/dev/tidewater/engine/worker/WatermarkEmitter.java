@@ -37,8 +37,8 @@ final class WatermarkEmitter {
 
     private static final int MOST_BYTES_AT_ONCE = 256 << 10;
 
-    /** What a part of a large round costs in time until the next, which makes 800 KB a second for each topic. */
-    private static final long NANOS_PER_BYTE = 1_250;
+    /** What a part of a large round costs in time until the next, which makes 700 KB a second for each topic. Restatements add a quarter. */
+    private static final long NANOS_PER_BYTE = 1_430;
 
     private final TaskContext workshop;
     private final Collection<RangeTask> ranges;
