@@ -60,6 +60,13 @@ class RehearsalTest {
         assertThat(runs).containsExactly("add 0", "alarm 1", "alarm 1", "add 100");
     }
 
+    @Test
+    void oneThatEndedBeforeAnEarlierOneRetiredIsRunAgain() {
+        runBehindAWaitingCall("add 0", "note");
+
+        assertThat(runs).containsExactly("note", "add 0", "note");
+    }
+
     private void runBehindAWaitingCall(String... events) {
         Trace.silence();
         cluster.start();
@@ -77,6 +84,11 @@ class RehearsalTest {
     private void process(String event, Context context) {
         if (event.equals("wait")) {
             IntStream.range(0, 20).forEach(_ -> takeTime(context));
+            return;
+        }
+        if (event.equals("note")) {
+            // It reads no state, so even a peek runs to its end.
+            runs.add(event);
             return;
         }
         String verb = event.substring(0, event.indexOf(' '));
