@@ -67,6 +67,13 @@ class RehearsalTest {
         assertThat(runs).containsExactly("note", "add 0", "note");
     }
 
+    @Test
+    void noneRunsOverTheWritesOfOneThatOnlyPeeked() {
+        runBehindAWaitingCall("add 0", "note", "add 1");
+
+        assertThat(runs).containsExactly("note", "add 0", "note", "add 1");
+    }
+
     private void runBehindAWaitingCall(String... events) {
         Trace.silence();
         cluster.start();

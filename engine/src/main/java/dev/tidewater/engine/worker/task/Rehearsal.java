@@ -42,7 +42,7 @@ final class Rehearsal {
         if (earlier == null || pending.hasEnded) {
             return null;
         }
-        if (earlier.phase == Phase.DONE && !earlier.isStale() && takesEffect(earlier.outcome)) {
+        if (earlier.phase == Phase.DONE && !earlier.peeks && !earlier.isStale() && takesEffect(earlier.outcome)) {
             pending.key.setRehearsal(new Rehearsal(earlier));
         }
         Rehearsal rehearsal = pending.key.rehearsal;
