@@ -47,4 +47,7 @@ We did not load in bulk at a key's first miss. In a backlog every key has severa
 
 ## A planted bug that no longer bit
 `take-a-stale-call` removed the check that a key has not changed since its call began. With rehearsals, over 800 seeds did not catch it. By our reading
-the check has become a second guard, since only a key's next call runs in full. The bug now removes both guards, and seed 4 catches it.
+the check has become a second guard, since only a key's next call runs in full. A scripted test now catches it. Another planted bug removes both guards, and seed 4 catches that.
+
+Writing that test found a real bug. A rehearsal could begin from a peek that had ended without reading state, and so lack the earlier calls' writes.
+Its outcome never counted, but a job could have hung on that state.
