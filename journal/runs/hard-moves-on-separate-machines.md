@@ -60,3 +60,15 @@ At `e911c0f1`, with default settings and no profiler, and five cases for each fl
 
 Five of the virtual machines were then lost, among them a store of each fleet. Those stores have no replicas, so neither run could go on.
 That leaves the question whether a run at this size ends with every answer right. One fleet and the public load are enough for it.
+
+## Fifth run
+The same build on new machines. **All 38,997,614 answers were right**, with 20,000 bills at the end. The loader's host withheld 24% of its processor time.
+
+| public | worst second's p99 | the relay's in that second | added to the steady 309 | shares carried, s | landed, s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| no rescale | 1,407 | 321 | 1,098 | | |
+| grow | 410 | 490 | 101 | 0.87 | 105 |
+| shrink | 523 | 635 | 215 | 0.37 | 140 |
+
+Over the three runs of this build, a grow added 255, 308 and 101 ms to the steady p99. That keeps the promise of 500 and misses the aim of 100.
+The relay shows that much of it was the brokers', so quieter hosts are needed to judge the aim. The 1,407 with no rescale was ours, and is not explained.
