@@ -26,6 +26,7 @@ public final class NetworkAgent implements ClassFileTransformer {
 
     public static void premain(String argument, Instrumentation instrumentation) {
         handicap = NetworkHandicap.parse(argument);
+        Wire.prepare();
         instrumentation.addTransformer(new NetworkAgent());
     }
 

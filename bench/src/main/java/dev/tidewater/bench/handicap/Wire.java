@@ -3,6 +3,8 @@ package dev.tidewater.bench.handicap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -10,6 +12,10 @@ import java.util.concurrent.locks.LockSupport;
 /** One direction of a link. Its thread spends processor time on each message, holds it back, and then delivers it, in order. */
 final class Wire {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** A thread inherits the niceness of the one that starts it, and the first to send is a warm-up's, which is low. */
+    private static final ExecutorService STARTER =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("wire-starter").factory());
 
     private final BlockingQueue<Message> queue = new LinkedBlockingQueue<>();
     private final long delayNanos;
@@ -25,10 +31,15 @@ final class Wire {
         this.bytesPerSecond = bytesPerSecond;
     }
 
+    /** Wires will have the priority of the thread that calls this. */
+    static void prepare() {
+        STARTER.execute(() -> {});
+    }
+
     /** @param bytesPerSecond 0 for no limit */
     static Wire start(String name, long delayNanos, long cpuNanosPerByte, long bytesPerSecond) {
         Wire wire = new Wire(delayNanos, cpuNanosPerByte, bytesPerSecond);
-        Thread.ofPlatform().daemon().name("wire-" + name).start(wire::run);
+        STARTER.execute(() -> Thread.ofPlatform().daemon().name("wire-" + name).start(wire::run));
         return wire;
     }
 
