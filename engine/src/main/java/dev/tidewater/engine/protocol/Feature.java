@@ -58,6 +58,9 @@ public enum Feature {
     /** A handover names the keys that were changed since earlier owners froze their copies. */
     WRITTEN_KEYS(1),
 
+    /** An earlier owner compresses the state that it sends. */
+    COMPRESSED_STATE(1),
+
     /** A heartbeat says what arrives for each range, and what that costs. */
     DEMAND(1),
 

@@ -6,6 +6,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.ShuffleCompressor;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,7 +17,19 @@ public sealed interface Response {
     record Declined(@Field(1) String reason) implements Response {}
 
     @Case(2)
-    record Pages(@Field(2) List<PackedKey> packedKeys) implements Response {}
+    record Pages(@Field(2) List<PackedKey> packedKeys) implements Response {
+        public int bytes() {
+            int bytes = 0;
+            for (PackedKey key : packedKeys) {
+                bytes += key.key().length + key.pages().length;
+            }
+            return bytes;
+        }
+    }
+
+    /** Holds a whole {@link Message.Reply} with state in it, as a {@link ShuffleCompressor} gives it. Only {@link RpcEndpoint} sees this. */
+    @Case(540)
+    record Compressed(@Field(1) byte[] reply) implements Response {}
 
     /** The span is complete when {@code nextCommit} is past its last. */
     @Case(3)

@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Network.Lane;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.wire.MalformedException;
+import dev.tidewater.engine.wire.ShuffleCompressor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -59,8 +60,10 @@ public final class RpcEndpoint implements Network.Listener {
     private final Network network;
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final Map<Address, Long> lastReplyNanos = new HashMap<>();
+    private final ShuffleCompressor compressor = new ShuffleCompressor();
     private Handler handler = new Handler() {};
     private long nextId;
+    private boolean compressesState;
     private volatile Optional<JobId> job = Optional.empty();
     private long nextWarningNanos = Long.MIN_VALUE;
     private volatile @Nullable Consumer<Message> eavesdropper;
@@ -88,6 +91,11 @@ public final class RpcEndpoint implements Network.Listener {
 
     public void handleWith(Handler newHandler) {
         handler = newHandler;
+    }
+
+    /** Says whether every node of the job has {@link Feature#COMPRESSED_STATE}. */
+    public void compressState(boolean isAllowed) {
+        compressesState = isAllowed;
     }
 
     /** For when the loop is stuck: from now on, urgent messages are also shown to this as they arrive, on any thread. */
@@ -145,6 +153,9 @@ public final class RpcEndpoint implements Network.Listener {
         Message message;
         try {
             message = Message.FORMAT.decode(bytes);
+            if (message instanceof Message.Reply(long _, Response.Compressed(byte[] reply))) {
+                message = Message.FORMAT.decode(compressor.decompress(reply));
+            }
         } catch (MalformedException e) {
             LOG.warn("Dropped a message: {}", e.getMessage());
             return;
@@ -206,6 +217,7 @@ public final class RpcEndpoint implements Network.Listener {
         };
         int payloadBytes = switch (response) {
             case Response.Bytes piece -> piece.bytes().length;
+            case Response.Pages pages -> pages.bytes();
             case Response.Value(ReadAnswer answer) -> answer.bytes();
             default -> 0;
         };
@@ -213,8 +225,17 @@ public final class RpcEndpoint implements Network.Listener {
         if (message.length > MOST_MESSAGE_BYTES) {
             reply(call, new Response.Declined(ReadAnswer.TOO_LARGE + "it has " + message.length + " bytes"));
         } else {
-            network.send(call.caller(), lane, message);
+            boolean isState = call.request() instanceof Request.OfSource;
+            network.send(call.caller(), lane, isState && compressesState ? compressed(call, message) : message);
         }
+    }
+
+    private byte[] compressed(Message.Call call, byte[] reply) {
+        return compressor
+                .compress(reply)
+                .map(bytes -> Message.FORMAT.encode(
+                        new Message.Reply(call.id(), new Response.Compressed(bytes)), bytes.length))
+                .orElse(reply);
     }
 
     private void onTimeout(long id, Duration timeout, int extensions) {

@@ -360,6 +360,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         if (facilities.features().has(Feature.ZSTD)) {
             ports.log().allowZstd();
         }
+        facilities.exchange().compressState(facilities.features().has(Feature.COMPRESSED_STATE));
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());

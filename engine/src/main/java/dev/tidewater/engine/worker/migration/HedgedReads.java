@@ -12,6 +12,8 @@ import java.util.Deque;
  * <p>Most hesitations are a pause of the source's collector, and end before the store could answer. So the reads begin with the few oldest
  * misses, which hold up the range, and double for as long as no answer comes. The others wait here, and not in the store's queue, so that they
  * cost nothing once the source has answered.
+ *
+ * <p>A miss that has yet to be sent is read only while no answers come at all. Otherwise its source is merely busy.
  */
 final class HedgedReads {
     private static final long LOOK_NANOS = 20_000_000;
@@ -28,6 +30,7 @@ final class HedgedReads {
 
     private final Loop loop;
     private final CoverageSink witness;
+    private final FetchQueue unsent;
 
     /** Oldest first. Those that have been answered leave when they come to the front. */
     private final Deque<Watched> watched = new ArrayDeque<>();
@@ -35,11 +38,14 @@ final class HedgedReads {
     private final Deque<RemoteMiss> overdue = new ArrayDeque<>();
     private long usualAnswerNanos;
     private long looks;
+    private long lastAnswerLook;
     private boolean isLookDue;
+    private boolean closed;
     private int reads;
     private int maxReads = MIN_READS;
 
-    HedgedReads(Loop loop, CoverageSink witness) {
+    HedgedReads(Loop loop, CoverageSink witness, FetchQueue unsent) {
+        this.unsent = unsent;
         this.loop = loop;
         this.witness = witness;
     }
@@ -49,8 +55,14 @@ final class HedgedReads {
         lookLater();
     }
 
+    /** Hears that misses wait for room to be sent. */
+    void onHeldBack() {
+        lookLater();
+    }
+
     /** A source that answers is only busy. Many reads of the store would then take the processor time that events are short of. */
     void onAnsweredAfter(long nanos) {
+        lastAnswerLook = looks;
         maxReads = MIN_READS;
         usualAnswerNanos += (Math.min(nanos, MAX_LOOKS * LOOK_NANOS) - usualAnswerNanos) / 8;
     }
@@ -66,10 +78,15 @@ final class HedgedReads {
         while (!watched.isEmpty()) {
             readNow(watched.remove().miss());
         }
+        unsent.open().forEach(this::readNow);
+    }
+
+    void close() {
+        closed = true;
     }
 
     private void lookLater() {
-        if (!isLookDue) {
+        if (!isLookDue && !closed) {
             isLookDue = true;
             loop.schedule(LOOK_NANOS, this::look);
         }
@@ -86,8 +103,11 @@ final class HedgedReads {
                         || looks - watched.element().sinceLook() >= patience)) {
             markOverdue(watched.remove().miss());
         }
+        if (looks - lastAnswerLook >= patience) {
+            unsent.open().forEach(this::markOverdue);
+        }
         startReads();
-        if (!watched.isEmpty() || !overdue.isEmpty()) {
+        if (!watched.isEmpty() || !overdue.isEmpty() || !unsent.isEmpty()) {
             lookLater();
         }
     }

@@ -19,6 +19,8 @@ final class LoadWindow {
     private boolean awaited;
     private long bytes;
     private long storeReads;
+    private long missBytes;
+    private int queuedLessPromptFetches;
 
     LoadWindow(Loop loop) {
         this.loop = loop;
@@ -43,6 +45,32 @@ final class LoadWindow {
         storeReads += count;
     }
 
+    /** @param costBytes how much of the copy the same work would have moved */
+    void onMisses(long costBytes) {
+        missBytes += costBytes;
+    }
+
+    void onFetchEnded(boolean wasQueued) {
+        queuedLessPromptFetches += wasQueued ? 1 : -1;
+    }
+
+    double missBytesPerSecond() {
+        return missBytes * 1e9 / nanos();
+    }
+
+    /** Whether most fetches stood in a queue. They need the very cores, links and disks that the copy does, at both ends. */
+    boolean areFetchesQueued() {
+        return queuedLessPromptFetches > 0;
+    }
+
+    long oldestEventNanos() {
+        return oldestEventNanos;
+    }
+
+    boolean areEventsLate() {
+        return oldestEventNanos >= LATE_NANOS;
+    }
+
     double storeReadsPerSecond() {
         return storeReads * 1e9 / nanos();
     }
@@ -62,7 +90,7 @@ final class LoadWindow {
     }
 
     boolean areEventsShortOfTime() {
-        return oldestEventNanos >= LATE_NANOS && idleShare() < IDLE_SHARE_WHEN_FULL;
+        return areEventsLate() && idleShare() < IDLE_SHARE_WHEN_FULL;
     }
 
     boolean isLateForState(long ageNanos) {

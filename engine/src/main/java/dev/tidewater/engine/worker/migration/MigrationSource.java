@@ -97,7 +97,7 @@ public final class MigrationSource {
                 .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
     }
 
-    private static void fetch(RangeCache cache, List<Request.Touch> touches, Consumer<Response> reply) {
+    private void fetch(RangeCache cache, List<Request.Touch> touches, Consumer<Response> reply) {
         TreeMap<Integer, PackedKey> answers = new TreeMap<>();
         long[] bytes = {0};
         for (int i = 0; i < touches.size(); i++) {
@@ -106,7 +106,9 @@ public final class MigrationSource {
                 bytes[0] += pages.pages().length;
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
-                    reply.accept(new Response.Pages(List.copyOf(answers.values())));
+                    Response.Pages all = new Response.Pages(List.copyOf(answers.values()));
+                    facilities.pacer().onMissesAnswered(all);
+                    reply.accept(all);
                 }
             });
         }

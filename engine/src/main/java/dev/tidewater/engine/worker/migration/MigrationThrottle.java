@@ -104,6 +104,17 @@ public final class MigrationThrottle {
         storeReads = total;
     }
 
+    /** Hears of an answer to this node's misses, and whether they had stood in a queue. */
+    void onFetched(Response.Pages answer, boolean wasQueued) {
+        onMissesAnswered(answer);
+        window.onFetchEnded(wasQueued);
+    }
+
+    /** Hears of an answer to misses, whether this node gives it or gets it. */
+    void onMissesAnswered(Response.Pages answer) {
+        window.onMisses(answer.bytes() + (long) TransferRate.BYTES_PER_MISS * answer.packedKeys().size());
+    }
+
     /** Says that this node exits after so long, whatever it has yet to send. */
     public void leaveWithin(Duration patience) {
         leavesAtNanos = Optional.of(loop.nanos() + patience.toNanos());

@@ -6,7 +6,6 @@ import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
-import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,21 +14,24 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
- * Pulls the pages that events are waiting for from earlier owners. Misses that come close together share a message.
+ * Pulls the pages that events are waiting for from earlier owners. Misses that come close together share a message, and those
+ * that the {@link FetchWindow} has no room for wait here.
  *
  * <p>A miss stays here until it is answered. If its source hesitates or fails, {@link HedgedReads} also reads it from the runs, and
  * the first answer counts. A source that recovers is asked again for all that is still open.
  */
 final class OnDemandFetcher {
     private static final int MOST_QUERIES = 256;
-    private static final int MOST_WANTED_BYTES = 8 << 20;
+
+    /** A message is read, sent and taken in as a whole. Only small ones let those three steps overlap. */
+    private static final int BYTES_PER_MESSAGE = 128 << 10;
 
     /** A message costs both ends as much as dozens of queries do. A miss after a quiet time still goes at once. */
     private static final long NANOS_BETWEEN_MESSAGES = 2_000_000;
 
     private static final class Batch {
         final List<RemoteMiss> misses = new ArrayList<>();
-        long wantedBytes;
+        long expectedBytes;
     }
 
     private final TermContext facilities;
@@ -37,28 +39,27 @@ final class OnDemandFetcher {
     private final PreviousOwners sources;
     private final IntFunction<Optional<Source>> sourceOfHash;
     private final HedgedReads hedges;
-    private final List<RemoteMiss> unsent = new ArrayList<>();
+    private final FetchQueue unsent = new FetchQueue();
+    private final FetchWindow window = new FetchWindow();
 
     /** Those that no source can be asked for just now. */
     private final List<RemoteMiss> stranded = new ArrayList<>();
 
     private long nextSendNanos;
-
-    /** A scan may want very much, and find a single cell. This is how much the larger answers have lately had. */
-    private int largeAnswerBytes = MOST_WANTED_BYTES / MOST_QUERIES;
+    private boolean isSendDue;
 
     OnDemandFetcher(TermContext facilities, PreviousOwners sources, IntFunction<Optional<Source>> sourceOfHash) {
         this.facilities = facilities;
         this.loop = facilities.ports().loop();
         this.sources = sources;
         this.sourceOfHash = sourceOfHash;
-        this.hedges = new HedgedReads(loop, facilities.ports().witness());
+        this.hedges = new HedgedReads(loop, facilities.ports().witness(), unsent);
         this.nextSendNanos = loop.nanos();
     }
 
     void fetch(RemoteMiss miss) {
         facilities.tally().firstTouchFetches++;
-        hedges.watch(miss);
+        miss.sinceNanos = loop.nanos();
         enqueue(miss);
     }
 
@@ -74,18 +75,30 @@ final class OnDemandFetcher {
         hedges.readAllNow();
     }
 
+    void close() {
+        hedges.close();
+    }
+
     private void enqueue(RemoteMiss miss) {
         unsent.add(miss);
-        if (unsent.size() == 1) {
-            loop.schedule(Math.max(0, nextSendNanos - loop.nanos()), this::sendAll);
+        sendSoon();
+    }
+
+    private void sendSoon() {
+        if (!isSendDue && !unsent.isEmpty()) {
+            isSendDue = true;
+            loop.schedule(Math.max(0, nextSendNanos - loop.nanos()), this::sendWhatFits);
         }
     }
 
-    private void sendAll() {
-        List<RemoteMiss> misses = unsent.stream().filter(RemoteMiss::isOpen).toList();
-        unsent.clear();
+    private void sendWhatFits() {
+        isSendDue = false;
         Map<Source, Batch> batches = new LinkedHashMap<>();
-        for (RemoteMiss miss : misses) {
+        while (window.hasRoom()) {
+            RemoteMiss miss = unsent.poll();
+            if (miss == null) {
+                break;
+            }
             Optional<Source> source = sourceOfHash.apply(miss.hash);
             if (source.isEmpty()) {
                 stranded.add(miss);
@@ -93,43 +106,57 @@ final class OnDemandFetcher {
                 continue;
             }
             Batch batch = batches.computeIfAbsent(source.get(), _ -> new Batch());
-            PageQuery query = miss.touch.query();
             batch.misses.add(miss);
-            batch.wantedBytes += Math.min(largeAnswerBytes, Math.max(query.wantedBytes(), query.aheadBytes()));
-            if (batch.misses.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
-                send(source.get(), batch.misses);
+            batch.expectedBytes += unsent.expectedBytes(miss);
+            window.onAsked(unsent.expectedBytes(miss));
+            if (batch.misses.size() == MOST_QUERIES || batch.expectedBytes >= BYTES_PER_MESSAGE) {
+                send(source.get(), batch);
                 batches.remove(source.get());
             }
         }
-        batches.forEach((source, batch) -> send(source, batch.misses));
+        batches.forEach(this::send);
+        if (!unsent.isEmpty()) {
+            hedges.onHeldBack();
+        }
     }
 
-    private void send(Source source, List<RemoteMiss> misses) {
+    private void send(Source source, Batch batch) {
+        List<RemoteMiss> misses = batch.misses;
         long sentNanos = loop.nanos();
         nextSendNanos = sentNanos + NANOS_BETWEEN_MESSAGES;
+        misses.forEach(hedges::watch);
         Request.Fetch request = new Request.Fetch(
                 source.epoch(), misses.stream().map(miss -> miss.touch).toList());
         sources.askUrgently(source, request, Response.Pages.class, answer -> {
             if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
-                hedges.onAnsweredAfter(loop.nanos() - sentNanos);
-                for (int i = 0; i < misses.size(); i++) {
-                    take(misses.get(i), answer.get().packedKeys().get(i));
-                }
+                onAnswered(batch, answer.get(), loop.nanos() - sentNanos);
             } else {
                 facilities.ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
                 sources.avoid(source);
-                misses.forEach(this::enqueue);
+                misses.forEach(unsent::add);
             }
+            window.onEnded(batch.expectedBytes);
+            sendSoon();
         });
     }
 
+    private void onAnswered(Batch batch, Response.Pages answer, long tookNanos) {
+        hedges.onAnsweredAfter(tookNanos);
+        window.onAnswered(batch.expectedBytes, tookNanos);
+        long waitedNanos = loop.nanos() - batch.misses.getLast().sinceNanos;
+        facilities.pacer().onFetched(answer, window.showsAQueue(waitedNanos));
+        for (int i = 0; i < batch.misses.size(); i++) {
+            take(batch.misses.get(i), answer.packedKeys().get(i));
+        }
+    }
+
     private void take(RemoteMiss miss, PackedKey answer) {
-        largeAnswerBytes = Math.max(largeAnswerBytes - largeAnswerBytes / MOST_QUERIES, answer.pages().length);
         if (answer.pages().length > 0) {
+            unsent.onAnswered(miss, answer.pages().length);
             miss.answer(answer.unpack());
         } else {
             // The message was full.
-            enqueue(miss);
+            unsent.add(miss);
         }
     }
 }

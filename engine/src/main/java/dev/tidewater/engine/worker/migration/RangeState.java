@@ -248,6 +248,7 @@ public final class RangeState {
         openFetches.declineAll("the frozen copy has been dropped");
         upkeep.close();
         sources.close();
+        firstTouch.close();
         cache.close();
         lineage.close();
     }

@@ -17,6 +17,7 @@ final class RemoteMiss {
     final Request.Touch touch;
     final int hash;
     final Fallback fallback;
+    long sinceNanos;
     boolean isHedged;
     private @Nullable Consumer<List<Page>> then;
 

@@ -6,8 +6,9 @@ import dev.tidewater.engine.protocol.Settings;
  * How fast one node may transfer. After each {@link LoadWindow} the first of these rules that fits sets the rate.
  *
  * <ol>
- *   <li>If events are late because the core or the link is full, the copy <em>yields</em>: the rate halves, whatever the move's
- *       deadline needs.
+ *   <li>If events are late because the core or the link is full, or their fetches stand in a queue, the copy <em>yields</em>: the
+ *       rate halves, whatever the move's deadline needs. While a {@link YieldTrial} finds that this is in vain, it keeps as much as
+ *       misses take.
  *   <li>If events wait for the copy, or it is behind its {@link MovePace}, it <em>hurries</em>: it takes all but a fifth of the
  *       loop's time.
  *   <li>Otherwise it <em>strolls</em>, and leaves the loop idle for a third to a half of the time. Queues show only once the
@@ -23,6 +24,9 @@ final class TransferRate {
      * gets at least the time that they do. See journal/decisions/reading-the-store.md.
      */
     static final double BYTES_PER_STORE_READ = 512 << 10;
+
+    /** The same for a miss at an earlier owner, apart from the bytes that it brings. */
+    static final int BYTES_PER_MISS = 4 << 10;
 
     private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
     private static final double YIELD = 0.5;
@@ -42,6 +46,7 @@ final class TransferRate {
     private final Settings settings;
     private final MovePace pace;
     private final CommitDelay commits;
+    private final YieldTrial trial = new YieldTrial();
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private double idleShare = 1;
     private boolean isCrowded;
@@ -76,6 +81,7 @@ final class TransferRate {
     void endWindow(LoadWindow window, boolean hasQueue) {
         idleShare = (idleShare + window.idleShare()) / 2;
         isCrowded = window.isCrowded();
+        trial.endWindow(window);
         boolean isAtRest = !pace.isMoving() && !hasQueue && window.bytesPerSecond() == 0;
         CommitDelay.Level delay = commits.endWindow(isAtRest || bytesPerSecond <= LEAST_BYTES_PER_SECOND);
         if (settings.transferBytesPerSecond() > 0) {
@@ -86,13 +92,15 @@ final class TransferRate {
             double least = Math.max(LEAST_BYTES_PER_SECOND, pace.required());
             if (delay != CommitDelay.Level.FELT) {
                 least = Math.max(least, window.storeReadsPerSecond() * BYTES_PER_STORE_READ);
+                least = Math.max(least, trial.shares() ? window.missBytesPerSecond() : 0);
             }
             bytesPerSecond = Math.max(least, next(window, delay, hasQueue));
         }
     }
 
     private double next(LoadWindow window, CommitDelay.Level delay, boolean hasQueue) {
-        if (delay == CommitDelay.Level.FELT || (window.areEventsShortOfTime() && isCrowded)) {
+        boolean delaysFetches = window.areFetchesQueued() && !trial.shares();
+        if (delay == CommitDelay.Level.FELT || delaysFetches || (window.areEventsShortOfTime() && isCrowded)) {
             return YIELD * bytesPerSecond;
         }
         boolean isLimiting = window.bytesPerSecond()

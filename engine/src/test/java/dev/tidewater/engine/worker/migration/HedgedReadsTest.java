@@ -12,7 +12,8 @@ class HedgedReadsTest {
     private static final long MILLIS = 1_000_000;
 
     private final ManualLoop loop = new ManualLoop();
-    private final HedgedReads hedges = new HedgedReads(loop, _ -> {});
+    private final FetchQueue unsent = new FetchQueue();
+    private final HedgedReads hedges = new HedgedReads(loop, _ -> {}, unsent);
     private int reads;
 
     @BeforeEach
