@@ -45,7 +45,8 @@ class PlantedBugsIT {
 
     private static final Path HOME = Path.of(System.getProperty("tidewater.home"));
 
-    private final ExecutorService hunts = Executors.newFixedThreadPool(CORES / THREADS_PER_HUNT);
+    /** Planting a bug, starting a JVM and a scripted test each use one thread, so a hunt has two cores on average. */
+    private final ExecutorService hunts = Executors.newFixedThreadPool(Math.ceilDiv(CORES, 2));
 
     @AfterEach
     void stopHunting() {
@@ -64,8 +65,9 @@ class PlantedBugsIT {
     }
 
     private DynamicTest startHunt(PlantedBug bug) {
-        Future<List<String>> failures = hunts.submit(() -> hunt(bug));
-        return dynamicTest(bug.name(), () -> requireCaught(bug, failures.get()));
+        Future<Long> seed = hunts.submit(() -> requireCaught(bug, hunt(bug)));
+        return dynamicTest(
+                bug.name(), () -> System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed.get()));
     }
 
     private DynamicTest startTest(PlantedBug bug) {
@@ -78,7 +80,8 @@ class PlantedBugsIT {
         });
     }
 
-    private static void requireCaught(PlantedBug bug, List<String> failures) {
+    /** Returns the seed that caught it. */
+    private static long requireCaught(PlantedBug bug, List<String> failures) {
         String caught = findCatch(bug, failures)
                 .orElseThrow(() -> new AssertionError(bug.checker() + " missed " + bug.name() + " in " + MOST_SEEDS
                         + " seeds. Aim the simulator's faults better; do not drop the bug. Other failures: "
@@ -87,7 +90,7 @@ class PlantedBugsIT {
         assertThat(bug.job().withSeed(seed).run().failure())
                 .as("seed %d without %s", seed, bug.name())
                 .isNull();
-        System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed);
+        return seed;
     }
 
     private static Optional<String> findCatch(PlantedBug bug, List<String> failures) {

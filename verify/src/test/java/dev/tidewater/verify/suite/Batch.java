@@ -9,16 +9,22 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** Test classes that share a JVM: all the unit tests of a module, or one class of any other kind. */
+/** Test classes that share a JVM: a module's unit tests, some of the simulator's scripts, or one class of any other kind. */
 record Batch(String name, Kind kind, Path module, List<String> classes) {
     /** The build leaves this in each module. */
     private static final String LIBRARIES = "target/test-classpath.txt";
 
+    /** Enough to be worth a JVM's warming up, and few enough that no batch is the last to end by far. */
+    private static final int SCRIPTS_PER_BATCH = 12;
+
     /** In the order in which they start, so that the quick ones answer first. */
     enum Kind {
         UNIT,
+        /** A run of the simulator on one thread. Its time is simulated, so it can wait for a core. */
+        SCRIPT,
         /** Named {@code *IT}. It starts processes, and may depend on their getting a core when they need one. */
         PROCESSES,
         /** It asks how many cores there are, and keeps them all busy with the simulator, so it can wait for them. */
@@ -28,7 +34,10 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
             if (className.contains(".verify.sim.") && source.contains("availableProcessors()")) {
                 return SEARCH;
             }
-            return className.endsWith("IT") ? PROCESSES : UNIT;
+            if (className.endsWith("IT")) {
+                return PROCESSES;
+            }
+            return className.contains(".verify.sim.") ? SCRIPT : UNIT;
         }
     }
 
@@ -51,6 +60,7 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
         Path sources = module.resolve("src/test/java");
         List<Batch> batches = new ArrayList<>();
         List<String> unitTests = new ArrayList<>();
+        List<String> scripts = new ArrayList<>();
         try (Stream<Path> files = Files.walk(sources)) {
             for (Path file : files.filter(Batch::isTest).sorted().toList()) {
                 String path = sources.relativize(file).toString();
@@ -61,6 +71,8 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
                 }
                 if (kind == Kind.UNIT) {
                     unitTests.add(className);
+                } else if (kind == Kind.SCRIPT) {
+                    scripts.add(className);
                 } else {
                     String name = module.getFileName() + className.substring(className.lastIndexOf('.'));
                     batches.add(new Batch(name, kind, module, List.of(className)));
@@ -69,6 +81,10 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
         }
         if (!unitTests.isEmpty()) {
             batches.add(new Batch(module.getFileName() + ".unit", Kind.UNIT, module, unitTests));
+        }
+        int number = 1;
+        for (List<String> some : scripts.stream().gather(Gatherers.windowFixed(SCRIPTS_PER_BATCH)).toList()) {
+            batches.add(new Batch(module.getFileName() + ".scripts-" + number++, Kind.SCRIPT, module, some));
         }
         return batches;
     }

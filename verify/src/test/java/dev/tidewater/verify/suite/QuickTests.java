@@ -12,6 +12,6 @@ final class QuickTests {
     private QuickTests() {}
 
     static boolean include(Kind kind, String className) {
-        return SAMPLES.contains(className) || (kind == Kind.UNIT && !className.contains(".verify.sim."));
+        return SAMPLES.contains(className) || kind == Kind.UNIT;
     }
 }

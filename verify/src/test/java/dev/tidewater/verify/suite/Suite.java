@@ -91,19 +91,25 @@ public final class Suite implements Callable<Integer> {
         Progress progress = new Progress(batches.size());
         ExecutorService ordinary = Executors.newFixedThreadPool(lanes);
         ExecutorService searches = lanes == 1 ? ordinary : Executors.newFixedThreadPool(SEARCHES_AT_ONCE);
+        ExecutorService scripts = lanes == 1 ? ordinary : Executors.newFixedThreadPool(lanes);
+        List<ExecutorService> executors = List.of(ordinary, searches, scripts);
         Scratch scratch = new Scratch(home.resolve("tidewater"));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            ordinary.shutdownNow();
-            searches.shutdownNow();
+            executors.forEach(ExecutorService::shutdownNow);
             scratch.stopEverything();
         }));
         boolean shared = lanes > 1 && batches.stream().anyMatch(batch -> batch.kind() != Kind.SEARCH);
         for (Batch batch : batches) {
-            boolean isSearch = batch.kind() == Kind.SEARCH;
-            ProcessBuilder command = command(batch, scratch, isSearch && shared);
-            (isSearch ? searches : ordinary).execute(() -> run(batch, command, progress));
+            ExecutorService executor =
+                    switch (batch.kind()) {
+                        case UNIT, PROCESSES -> ordinary;
+                        case SCRIPT -> scripts;
+                        case SEARCH -> searches;
+                    };
+            ProcessBuilder command = command(batch, scratch, shared && !executor.equals(ordinary));
+            executor.execute(() -> run(batch, command, progress));
         }
-        for (ExecutorService executor : List.of(ordinary, searches)) {
+        for (ExecutorService executor : executors) {
             executor.shutdown();
             while (!executor.awaitTermination(1, TimeUnit.SECONDS)) {
                 progress.breakALongSilence();
@@ -122,7 +128,7 @@ public final class Suite implements Callable<Integer> {
         }
         return names.stream().anyMatch(name -> switch (name) {
             case "all" -> true;
-            case "unit" -> kind == Kind.UNIT;
+            case "unit" -> kind == Kind.UNIT || kind == Kind.SCRIPT;
             default -> className.contains(name);
         });
     }
