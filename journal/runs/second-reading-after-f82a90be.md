@@ -33,7 +33,7 @@ So two nodes waited for each other until their answers were overdue.
 ## Found by reading and by odd inputs
 - **A result's id named its writer by the producer id alone.** Those repeat on another Kafka, so a reader of a mirrored topic could drop new results. Ids now name the job too. No mirrored cluster was run.
 - **JSON in the envelopes of EventBridge, SNS and outbox tables was read as nulls**, and a `LocalTime` dropped a date. These are now bad records.
-- **Still open in JSON:** an unknown envelope that shares a field with the type gives nulls. A `java.util.Date` takes 30 February, and seconds for milliseconds. A `Byte` key of 200 in a map is -56.
+- **Also in JSON, and [mended since](../decisions/exact-codecs.md):** an unknown envelope that shares a field with the type gives nulls. A `java.util.Date` takes 30 February, and seconds for milliseconds. A `Byte` key of 200 in a map is -56.
 
 ## Runs that passed
 | run | |

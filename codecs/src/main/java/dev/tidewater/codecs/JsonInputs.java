@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -19,6 +20,7 @@ import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.EnumDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
+import com.fasterxml.jackson.databind.type.MapType;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Set;
@@ -71,6 +73,9 @@ final class JsonInputs extends BeanDeserializerModifier {
         if (checksTimes && JsonTimes.wouldGuess(bean.getBeanClass(), plain)) {
             return new JsonTimes.Exact(plain);
         }
+        if (JsonDates.areLenient(bean.getBeanClass(), plain)) {
+            return new JsonDates(plain, bean.getBeanClass(), null);
+        }
         return NUMBERS.contains(bean.getBeanClass())
                 ? new Numbers(plain, onlyFinite)
                 : JsonObjects.checking(plain, bean, config);
@@ -80,6 +85,17 @@ final class JsonInputs extends BeanDeserializerModifier {
     public JsonDeserializer<?> modifyArrayDeserializer(
             DeserializationConfig config, ArrayType type, BeanDescription bean, JsonDeserializer<?> plain) {
         return NUMBERS.contains(type.getRawClass()) ? new Numbers(plain, onlyFinite) : plain;
+    }
+
+    @Override
+    public JsonDeserializer<?> modifyMapDeserializer(
+            DeserializationConfig config, MapType type, BeanDescription bean, JsonDeserializer<?> plain) {
+        return JsonMapKeys.distinctIn(plain, type.getKeyType());
+    }
+
+    @Override
+    public KeyDeserializer modifyKeyDeserializer(DeserializationConfig config, JavaType type, KeyDeserializer plain) {
+        return JsonMapKeys.checking(plain, type);
     }
 
     @Override

@@ -1,12 +1,16 @@
 package dev.tidewater.codecs;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Notes the names that pass, those that Jackson skips included. It may begin inside an object. */
@@ -14,10 +18,17 @@ final class JsonNames extends FittingNumbers {
     /** @param position counts all the names before it, at any depth */
     record Name(String text, int position) {}
 
+    private static final JsonFactory EMBEDDED = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
+
     private String[] texts = new String[16];
     private int[] depths = new int[texts.length];
     private int count;
     private int depth;
+
+    /** The texts that may be objects, by the position of the name before them. */
+    private Map<Integer, String> embeddedJson = Map.of();
 
     JsonNames(JsonParser parser) throws IOException {
         super(parser);
@@ -67,13 +78,10 @@ final class JsonNames extends FittingNumbers {
             return own;
         }
 
-        /** The names in the value of one of its own, at any depth. */
-        List<String> inside(Name outer) {
-            int end = outer.position() + 1;
-            while (end < count && depths[end] > ownDepth) {
-                end++;
-            }
-            return Arrays.asList(texts).subList(outer.position() + 1, end);
+        /** The names in the value of one of its own, a list for each depth. The value may also be JSON that is sent as text. */
+        Collection<List<String>> inside(Name outer) {
+            String embedded = embeddedJson.get(outer.position());
+            return embedded == null ? namesAfter(outer.position(), ownDepth) : namesIn(embedded);
         }
     }
 
@@ -86,6 +94,13 @@ final class JsonNames extends FittingNumbers {
             depth--;
         } else if (token == JsonToken.FIELD_NAME) {
             note();
+        } else if (token == JsonToken.VALUE_STRING && looksLikeAnObject()) {
+            if (embeddedJson.isEmpty()) {
+                embeddedJson = new HashMap<>();
+            }
+            if (count > 0 && depths[count - 1] == depth) {
+                embeddedJson.putIfAbsent(count - 1, getText());
+            }
         }
         return token;
     }
@@ -102,6 +117,29 @@ final class JsonNames extends FittingNumbers {
             }
         }
         return this;
+    }
+
+    private boolean looksLikeAnObject() throws IOException {
+        return getTextLength() > 0 && getTextCharacters()[getTextOffset()] == '{';
+    }
+
+    private Collection<List<String>> namesAfter(int position, int outerDepth) {
+        Map<Integer, List<String>> byDepth = new TreeMap<>();
+        for (int i = position + 1; i < count && depths[i] > outerDepth; i++) {
+            byDepth.computeIfAbsent(depths[i], any -> new ArrayList<>()).add(texts[i]);
+        }
+        return byDepth.values();
+    }
+
+    private static Collection<List<String>> namesIn(String json) {
+        try (JsonNames names = new JsonNames(EMBEDDED.createParser(json))) {
+            names.nextToken();
+            names.skipChildren();
+            return names.namesAfter(-1, 0);
+        } catch (IOException e) {
+            // It is only text.
+            return List.of();
+        }
     }
 
     private void note() throws IOException {

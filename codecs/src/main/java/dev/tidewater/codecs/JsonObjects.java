@@ -48,18 +48,27 @@ final class JsonObjects extends DelegatingDeserializer {
      * @param bits one for each of the first properties, by its name
      * @param ignoresOthers whether any other name is sure to be an unknown field, and no alias or hidden one
      */
-    private record Properties(List<Property> all, Map<String, Long> bits, long required, boolean ignoresOthers) {
+    private record Properties(
+            List<Property> all,
+            Map<String, Long> bits,
+            Map<String, String> bySpelling,
+            long required,
+            boolean ignoresOthers) {
         static final Long OTHER = Long.MIN_VALUE;
 
         static Properties of(List<Property> all, boolean ignoresOthers) {
             Map<String, Long> bits = new HashMap<>();
+            Map<String, String> bySpelling = new HashMap<>();
             long required = 0;
             for (Property property : all) {
                 long bit = 1L << Math.min(bits.size(), Long.SIZE - 1);
                 bits.put(property.settable().getName(), bit);
+                property.spellings()
+                        .forEach(letters ->
+                                bySpelling.put(letters, property.settable().getName()));
                 required |= property.needsCheck() ? bit : 0;
             }
-            return new Properties(all, bits, required, ignoresOthers);
+            return new Properties(all, bits, bySpelling, required, ignoresOthers);
         }
 
         /** Passes nearly every sound object, with one look-up for each name. */
@@ -165,23 +174,12 @@ final class JsonObjects extends DelegatingDeserializer {
         Set<String> given = givenAs.keySet();
         if (!unknown.isEmpty() && given.size() < properties(context).all().size()) {
             Optional<String> misplaced =
-                    MisplacedFields.find(object, unknown, absentBesides(given, context), !given.isEmpty());
+                    MisplacedFields.find(object, unknown, properties(context).bySpelling(), given);
             if (misplaced.isPresent()) {
                 context.reportInputMismatch(this, "%s", misplaced.get());
             }
         }
         return given;
-    }
-
-    private Map<String, String> absentBesides(Set<String> given, DeserializationContext context) {
-        Map<String, String> absent = new HashMap<>();
-        for (Property property : properties(context).all()) {
-            String name = property.settable().getName();
-            if (!given.contains(name)) {
-                property.spellings().forEach(letters -> absent.put(letters, name));
-            }
-        }
-        return absent;
     }
 
     private Properties properties(DeserializationContext context) {

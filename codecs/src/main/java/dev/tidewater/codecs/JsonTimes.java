@@ -1,5 +1,10 @@
 package dev.tidewater.codecs;
 
+import static java.time.temporal.ChronoField.DAY_OF_MONTH;
+import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
+import static java.time.temporal.ChronoField.YEAR;
+import static java.time.temporal.ChronoField.YEAR_OF_ERA;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -20,12 +25,18 @@ import com.fasterxml.jackson.databind.ser.impl.UnsupportedTypeSerializer;
 import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
+import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.Month;
 import java.time.OffsetDateTime;
+import java.time.Year;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +128,13 @@ final class JsonTimes extends SimpleModule {
         }
     }
 
+    /** Whether the author has said what a number stands for. */
+    static boolean hasUnit(JsonFormat.Value format, DeserializationContext context) {
+        return format.getShape().isNumeric()
+                || format.getFeature(JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) != null
+                || !context.isEnabled(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS);
+    }
+
     private static boolean isOfTheModule(Object converter) {
         return converter.getClass().getName().startsWith(PACKAGE);
     }
@@ -126,22 +144,22 @@ final class JsonTimes extends SimpleModule {
         private static final long serialVersionUID = 1;
         private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9.]+");
 
-        private final boolean hasPattern;
+        private final transient @Nullable DateTimeFormatter pattern;
         private final boolean hasUnit;
 
         Exact(JsonDeserializer<?> plain) {
-            this(plain, false, false);
+            this(plain, null, false);
         }
 
-        private Exact(JsonDeserializer<?> plain, boolean hasPattern, boolean hasUnit) {
+        private Exact(JsonDeserializer<?> plain, @Nullable DateTimeFormatter pattern, boolean hasUnit) {
             super(plain);
-            this.hasPattern = hasPattern;
+            this.pattern = pattern;
             this.hasUnit = hasUnit;
         }
 
         @Override
         protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> plain) {
-            return new Exact(plain, hasPattern, hasUnit);
+            return new Exact(plain, pattern, hasUnit);
         }
 
         @Override
@@ -150,15 +168,16 @@ final class JsonTimes extends SimpleModule {
             JsonFormat.Value format = findFormatOverrides(context, property, handledType());
             return new Exact(
                     super.createContextual(context, property).getDelegatee(),
-                    format.hasPattern(),
-                    format.getShape().isNumeric()
-                            || format.getFeature(JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) != null
-                            || !context.isEnabled(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS));
+                    format.hasPattern()
+                            ? DateTimeFormatter.ofPattern(
+                                    format.getPattern(), format.hasLocale() ? format.getLocale() : context.getLocale())
+                            : null,
+                    hasUnit(format, context));
         }
 
         @Override
         public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            String text = parser.hasToken(JsonToken.VALUE_STRING) && !hasPattern
+            String text = parser.hasToken(JsonToken.VALUE_STRING) && pattern == null
                     ? parser.getText().trim()
                     : "";
             if (!hasUnit
@@ -178,7 +197,25 @@ final class JsonTimes extends SimpleModule {
                         handledType().getSimpleName(),
                         text);
             }
+            if (pattern != null
+                    && parser.hasToken(JsonToken.VALUE_STRING)
+                    && hasNoSuchDay(pattern, parser.getText().trim())) {
+                context.reportInputMismatch(this, "there is no such day as '%s'", parser.getText());
+            }
             return super.deserialize(parser, context);
+        }
+
+        /** A pattern takes 30 February for the month's last day. */
+        private static boolean hasNoSuchDay(DateTimeFormatter pattern, String text) {
+            TemporalAccessor given = pattern.parseUnresolved(text, new ParsePosition(0));
+            if (given == null || !given.isSupported(DAY_OF_MONTH) || !given.isSupported(MONTH_OF_YEAR)) {
+                return false;
+            }
+            ChronoField year = given.isSupported(YEAR) ? YEAR : YEAR_OF_ERA;
+            long month = given.getLong(MONTH_OF_YEAR);
+            return given.isSupported(year)
+                    && MONTH_OF_YEAR.range().isValidValue(month)
+                    && given.getLong(DAY_OF_MONTH) > Month.of((int) month).length(Year.isLeap(given.getLong(year)));
         }
     }
 }

@@ -1,14 +1,19 @@
 package dev.tidewater.codecs;
 
 import dev.tidewater.codecs.JsonNames.Name;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * Finds a field that would be read as null although the input has it, under another spelling or inside an envelope. An unknown field
  * beside a missing one is no such sign: senders add fields, and leave out those that are optional.
+ *
+ * <p>Nor is every nested object with a missing field's name an envelope's content. It may be a thing of its own, with its own
+ * {@code id}. It is taken for the value if its name says so, or if it looks as much like the type as the object around it does.
  */
 final class MisplacedFields {
     /** @param holder the field in which the value is */
@@ -23,8 +28,35 @@ final class MisplacedFields {
             new Envelope("an EventBridge", "detail-type", "detail"),
             new Envelope("an SNS", "TopicArn", "Message"));
 
-    /** These hold the value itself even with no mark beside them. Any other object may be a thing of its own, with its own {@code id}. */
+    /** These hold the value itself even with no mark beside them. */
     private static final Set<String> HOLDERS = Set.of("payload", "after");
+
+    /** These mostly do. They may also hold extras, so a {@link #COMMON} name in them proves nothing. */
+    private static final Set<String> LIKELY_HOLDERS =
+            Set.of("body", "data", "value", "event", "message", "content", "record", "detail", "fulldocument");
+
+    /** Envelopes, values and nested things all have these, so they say little about which is which. */
+    private static final Set<String> COMMON = Set.of(
+            "id",
+            "uuid",
+            "key",
+            "name",
+            "type",
+            "kind",
+            "source",
+            "version",
+            "status",
+            "time",
+            "timestamp",
+            "ts",
+            "date",
+            "createdat",
+            "updatedat",
+            "description",
+            "url");
+
+    /** One name of the type's own says more than three common ones. */
+    private static final int OWN_NAME_WEIGHT = 4;
 
     private MisplacedFields() {}
 
@@ -42,14 +74,15 @@ final class MisplacedFields {
 
     /**
      * @param unknown the names in the object that its type does not have
-     * @param absent the fields of the type that the object does not have, by the {@link #letters} of their names and aliases
-     * @param isAnyGiven whether the object has some field of the type
+     * @param fields the fields of the type, by the {@link #letters} of their names and aliases
+     * @param given those that the object has
      */
     static Optional<String> find(
-            JsonNames.OfObject object, List<Name> unknown, Map<String, String> absent, boolean isAnyGiven) {
+            JsonNames.OfObject object, List<Name> unknown, Map<String, String> fields, Set<String> given) {
+        boolean isAnyGiven = !given.isEmpty();
         for (Name name : unknown) {
-            String meant = absent.get(letters(name.text()));
-            if (meant != null) {
+            String meant = fields.get(letters(name.text()));
+            if (meant != null && !given.contains(meant)) {
                 return Optional.of(
                         "it has '%s' where the type has '%s'; give that field @JsonAlias(\"%s\"), or give the mapper a naming strategy"
                                 .formatted(name.text(), meant, name.text()));
@@ -60,11 +93,19 @@ final class MisplacedFields {
             if (maker.isPresent() && !isAnyGiven) {
                 return Optional.of(enveloped("the value", name, maker));
             }
-            if ((!isAnyGiven && !isMark(name, object)) || maker.isPresent() || HOLDERS.contains(name.text())) {
-                for (String inner : object.inside(name)) {
-                    String meant = absent.get(letters(inner));
-                    if (meant != null) {
-                        return Optional.of(enveloped("the field '" + meant + "'", name, maker));
+            boolean isHolder = maker.isPresent() || HOLDERS.contains(name.text());
+            if (isHolder || !isMark(name, object)) {
+                for (List<String> names : object.inside(name)) {
+                    List<String> inner = names.stream()
+                            .map(each -> fields.get(letters(each)))
+                            .filter(Objects::nonNull)
+                            .distinct()
+                            .toList();
+                    List<String> missed = inner.stream()
+                            .filter(field -> !given.contains(field))
+                            .toList();
+                    if (!missed.isEmpty() && (isHolder || looksLikeTheValue(name, inner, missed, given))) {
+                        return Optional.of(enveloped("the field '" + missed.get(0) + "'", name, maker));
                     }
                 }
             }
@@ -76,6 +117,30 @@ final class MisplacedFields {
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * @param inner the fields of the type that a nested object has
+     * @param missed those of them that the outer one lacks
+     */
+    private static boolean looksLikeTheValue(Name holder, List<String> inner, List<String> missed, Set<String> given) {
+        String name = letters(holder.text());
+        if (LIKELY_HOLDERS.contains(name)) {
+            return likeness(inner) >= likeness(given) || !missed.stream().allMatch(MisplacedFields::isCommon);
+        }
+        // Beside a customerId, a customer is what that id refers to.
+        boolean isReferredTo = given.stream().anyMatch(field -> letters(field).equals(name + "id"));
+        return !isReferredTo && likeness(inner) >= likeness(given);
+    }
+
+    private static int likeness(Collection<String> fields) {
+        return fields.stream()
+                .mapToInt(field -> isCommon(field) ? 1 : OWN_NAME_WEIGHT)
+                .sum();
+    }
+
+    private static boolean isCommon(String field) {
+        return COMMON.contains(letters(field));
     }
 
     private static Optional<String> makerOf(Name holder, JsonNames.OfObject object) {
@@ -97,7 +162,7 @@ final class MisplacedFields {
     }
 
     private static String enveloped(String what, Name holder, Optional<String> maker) {
-        return "%s is inside '%s', in %s envelope; read it with a type that has the field '%s', or send it bare"
+        return "%s is inside '%s', in %s envelope; read it with a type that has the field '%s', or send it bare. If that is no envelope, name it in @JsonIgnoreProperties"
                 .formatted(what, holder.text(), maker.orElse("an"), holder.text());
     }
 }

@@ -36,6 +36,11 @@ class MisplacedFieldsTest {
             {'TopicArn':'t','Message':'{}'}                              | inside 'Message', in an SNS envelope
             {'payload':'{}'}                                             | the value is inside 'payload'
             {'id':'e','payload':{'customer_id':'c'}}                     | 'customerId' is inside 'payload'
+            {'id':'e','wrapped':{'customerId':'c','units':3}}            | 'customerId' is inside 'wrapped'
+            {'id':'e','v':{'inner':{'units':3,'unit':'Wh'}}}             | 'units' is inside 'v'
+            {'customerId':'c','usage':{'units':3}}                       | 'units' is inside 'usage'
+            {'id':'e','customerId':'c','body':{'units':3,'unit':'Wh'}}   | 'units' is inside 'body'
+            {'id':'e','text':'{\\'units\\':3}'}                          | 'units' is inside 'text'
             {'records':[{'usage':{'units':3}}]}                          | 'units' is inside 'records'
             {'CustomerId':'c','Units':3}                                 | 'CustomerId' where the type has 'customerId'
             {'customer_id':'c','units':3}                                | 'customer_id' where the type has 'customerId'
@@ -55,6 +60,9 @@ class MisplacedFieldsTest {
                 "{'page':'home'}",
                 "{'customerId':'c','customer_id':'old'}",
                 "{'customerId':'c','customer':{'id':'c','units':9}}",
+                "{'customerId':'c','device':{'id':'d'},'data':{'id':1}}",
+                "{'id':'e','customerId':'c','previous':{'units':9}}",
+                "{'id':'e','note':'{not JSON','more':['{}']}",
                 "{'customerId':'c','payload':{'size':9},'schema':2}"
             })
     void anOptionalFieldMayBeMissingBesideUnknownOnes(String json) {
