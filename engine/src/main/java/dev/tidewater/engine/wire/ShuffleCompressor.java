@@ -32,10 +32,13 @@ public final class ShuffleCompressor {
     private static final int MAX_STRIDE = 96;
     private static final int SAMPLES = 4;
     private static final int SAMPLE_BYTES = 128;
+    private static final int MIN_REPEATS = SAMPLES * SAMPLE_BYTES / 4;
     private static final int UNSHUFFLED = 1;
 
     private byte[] shuffled = {};
     private byte[] compressed = {};
+    private int lastStride = MIN_STRIDE;
+    private int lastRepeats = SAMPLES * SAMPLE_BYTES;
 
     /** Empty unless that saves a fifth. */
     public Optional<byte[]> compress(byte[] bytes) {
@@ -83,25 +86,36 @@ public final class ShuffleCompressor {
         return buffer.length >= length ? buffer : new byte[length + length / 4];
     }
 
-    /** The distance at which most bytes of a few samples recur, if a quarter do. */
-    private static int strideOf(byte[] bytes) {
+    /** The distance at which most bytes of a few samples recur, if a quarter do. The last one found usually still serves. */
+    private int strideOf(byte[] bytes) {
+        int repeatsAtLast = repeatsAt(bytes, lastStride);
+        if (repeatsAtLast > MIN_REPEATS && repeatsAtLast >= lastRepeats - lastRepeats / 8) {
+            return lastStride;
+        }
         int best = UNSHUFFLED;
-        int mostRepeats = SAMPLES * SAMPLE_BYTES / 4;
+        int toBeat = MIN_REPEATS;
         for (int stride = MIN_STRIDE; stride <= MAX_STRIDE; stride++) {
-            int repeats = 0;
-            for (int sample = 1; sample <= SAMPLES; sample++) {
-                int start = bytes.length / (SAMPLES + 1) * sample;
-                for (int at = start; at < start + SAMPLE_BYTES; at += Long.BYTES) {
-                    repeats += zeroBytesIn((long) LONGS.get(bytes, at) ^ (long) LONGS.get(bytes, at + stride));
-                }
-            }
-            // Multiples of the true stride do about as well, but make shorter runs.
-            if (repeats > mostRepeats) {
+            int repeats = repeatsAt(bytes, stride);
+            if (repeats > toBeat) {
                 best = stride;
-                mostRepeats = repeats + repeats / 16;
+                lastStride = stride;
+                lastRepeats = repeats;
+                // Multiples of the true stride do about as well, but make shorter runs.
+                toBeat = repeats + repeats / 16;
             }
         }
         return best;
+    }
+
+    private static int repeatsAt(byte[] bytes, int stride) {
+        int repeats = 0;
+        for (int sample = 1; sample <= SAMPLES; sample++) {
+            int start = bytes.length / (SAMPLES + 1) * sample;
+            for (int at = start; at < start + SAMPLE_BYTES; at += Long.BYTES) {
+                repeats += zeroBytesIn((long) LONGS.get(bytes, at) ^ (long) LONGS.get(bytes, at + stride));
+            }
+        }
+        return repeats;
     }
 
     private static int zeroBytesIn(long word) {

@@ -19,6 +19,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.wire.ShuffleCompressor;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -188,6 +189,7 @@ abstract class StagedMaps {
     private final class FarNetwork implements Network {
         private final Machine machine;
         private final Ports ports;
+        private final ShuffleCompressor compressor = new ShuffleCompressor();
 
         FarNetwork(Machine machine, Ports ports) {
             this.machine = machine;
@@ -196,10 +198,13 @@ abstract class StagedMaps {
 
         @Override
         public void send(Address peer, Lane lane, byte[] message) {
-            Response response = Message.FORMAT.decode(message) instanceof Message.Reply reply ? reply.response() : null;
+            byte[] plain = Message.FORMAT.decode(message) instanceof Message.Reply(long _, Response.Compressed it)
+                    ? compressor.decompress(it.reply())
+                    : message;
+            Response response = Message.FORMAT.decode(plain) instanceof Message.Reply reply ? reply.response() : null;
             if (response instanceof Response.Pages) {
                 pageSenders.add(machine.host());
-                pageBytes += message.length;
+                pageBytes += plain.length;
                 ports.loop()
                         .schedule(
                                 ROUND_TRIP_MILLIS * Timeline.MILLIS,

@@ -61,6 +61,17 @@ final class Copies {
         return false;
     }
 
+    /** The widest local part of a layer that holds a hash, which the layer itself must hold. */
+    Optional<SstView> localPartOf(SstView layer, int hash) {
+        for (Slice slice : localSlices.getOrDefault(layer.run().name(), List.of())) {
+            if (slice.contains(hash)) {
+                return Optional.of(
+                        slice.covers(layer.slice()) ? layer : new SstView(layer.run(), slice.intersect(layer.slice())));
+            }
+        }
+        return Optional.empty();
+    }
+
     void forget(String name) {
         localSlices.remove(name);
     }

@@ -27,6 +27,14 @@ public final class SstFiles {
     /** A stretch of a file. */
     public record Extent(long position, int length) {}
 
+    /** A copy that has the root, and a layer's pieces up to this position, serves these keys. */
+    public record Milestone(long position, Slice served) {}
+
+    /** A layer's pieces in order, and the milestones before their end. */
+    public record CopyPlan(List<Extent> pieces, List<Milestone> milestones) {
+        public static final CopyPlan NONE = new CopyPlan(List.of(), List.of());
+    }
+
     /** Is shown one group after another, and returns whether to go on. */
     public interface GroupVisitor {
         boolean visit(Groups group) throws IOException;
@@ -38,6 +46,8 @@ public final class SstFiles {
 
     /** A long answer is cut here, so that the loop can take most of its pages as they are. */
     private static final int SCAN_PAGE_BYTES = 4096;
+
+    private static final int MILESTONES = 32;
 
     private final Disk disk;
     private final int blockBytes;
@@ -221,14 +231,26 @@ public final class SstFiles {
      * @throws IOException if these bytes are not the run's root
      */
     public static List<Extent> extentsOf(SstView layer, byte[] root, int chunkBytes) throws IOException {
+        return planCopy(layer, root, chunkBytes).pieces();
+    }
+
+    /** As {@link #extentsOf}, with the milestones. */
+    public static CopyPlan planCopy(SstView layer, byte[] root, int chunkBytes) throws IOException {
         BlockIndex segments;
         try {
             segments = Root.decode(layer.run(), root).segments();
         } catch (MalformedException e) {
             throw new IOException("a copy of the root of run " + layer.run().name() + " is bad: " + e.getMessage(), e);
         }
-        Parts needed = segments.partsOf(layer.slice());
-        return cut(segments.position(needed.from()), segments.position(needed.until()), chunkBytes);
+        Slice slice = layer.slice();
+        Parts needed = segments.partsOf(slice);
+        List<Milestone> milestones = new ArrayList<>();
+        for (int step = 1; step < MILESTONES && slice.width() >= MILESTONES; step++) {
+            Slice served = new Slice(slice.from(), slice.from() + slice.width() / MILESTONES * step);
+            milestones.add(new Milestone(segments.position(segments.partsOf(served).until()), served));
+        }
+        return new CopyPlan(
+                cut(segments.position(needed.from()), segments.position(needed.until()), chunkBytes), milestones);
     }
 
     static List<Extent> cut(long start, long end, int chunkBytes) {
@@ -250,6 +272,17 @@ public final class SstFiles {
     /** Whether the slices that are marked for this run together cover the layer. */
     public boolean isLocal(SstView layer) {
         return copies.isLocal(layer);
+    }
+
+    /** Whether the disk has all that these layers hold of the keys with one hash. */
+    public boolean hasLocally(List<SstView> newestFirst, int hash) {
+        // The oldest are the last to be copied.
+        for (SstView layer : newestFirst.reversed()) {
+            if (layer.slice().contains(hash) && copies.localPartOf(layer, hash).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Stops reading a run from the disk. It does not delete the file. */
@@ -287,13 +320,13 @@ public final class SstFiles {
         }
     }
 
-    /** A range may have thousands of layers, of which a key has a few. */
-    private static List<SstView> layersOf(PageQuery query, List<SstView> layers) {
+    /** A range may have thousands of layers, of which a key has a few. One that is half copied may have the key here already. */
+    private List<SstView> layersOf(PageQuery query, List<SstView> layers) {
         int hash = Keys.hash(query.key());
         List<SstView> own = new ArrayList<>();
         for (SstView layer : layers) {
             if (layer.slice().contains(hash)) {
-                own.add(layer);
+                own.add(copies.localPartOf(layer, hash).orElse(layer));
             }
         }
         return own;

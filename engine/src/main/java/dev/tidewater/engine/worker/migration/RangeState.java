@@ -280,7 +280,7 @@ public final class RangeState {
             }
             then.accept(pages);
         };
-        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
+        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash) && !hasLanded(hash);
         if (!local && cache.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
@@ -319,6 +319,11 @@ public final class RangeState {
 
     private boolean isAboutToHaveWorkingSet() {
         return restore.isScanning() || runs.isAboutToHaveWorkingSet();
+    }
+
+    /** Keys land one after another as the files are copied, and each then stops costing its old owner anything. */
+    private boolean hasLanded(int hash) {
+        return lineage.isReadable() && facilities.shelf().files().hasLocally(lineage.readableLayers(), hash);
     }
 
     /** An old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstFiles.CopyPlan;
 import dev.tidewater.engine.storage.sst.SstFiles.Extent;
 import dev.tidewater.engine.storage.sst.SstGaps;
 import dev.tidewater.engine.storage.sst.SstVerifier;
@@ -193,6 +194,7 @@ final class SstCopy {
         private final Set<Source> lacking = new HashSet<>();
 
         private final Deque<Extent> toCopy = new ArrayDeque<>();
+        private CopiedPrefix prefix = new CopiedPrefix(CopyPlan.NONE);
         private boolean hasReadStore;
         private int inFlight;
         private long copiedBytes;
@@ -211,7 +213,7 @@ final class SstCopy {
                 fillGaps();
             } else {
                 int chunkBytes = chunkBytes();
-                copy(SstFiles.rootOf(layer.run()), bytes -> SstFiles.extentsOf(layer, bytes, chunkBytes));
+                copy(SstFiles.rootOf(layer.run()), bytes -> SstFiles.planCopy(layer, bytes, chunkBytes));
             }
         }
 
@@ -230,7 +232,7 @@ final class SstCopy {
             copy(SstFiles.rootOf(layer.run()), bytes -> {
                 // This fails if the root is damaged.
                 var _ = SstFiles.extentsOf(layer, bytes, chunkBytes);
-                return List.of();
+                return CopyPlan.NONE;
             });
         }
 
@@ -285,7 +287,7 @@ final class SstCopy {
 
         /** Reads a piece's bytes for the further pieces that they name. */
         private interface Sequel {
-            List<Extent> of(byte[] bytes) throws IOException;
+            CopyPlan of(byte[] bytes) throws IOException;
         }
 
         private void copy(Extent piece, Sequel sequel) {
@@ -369,23 +371,23 @@ final class SstCopy {
             if (ended) {
                 return;
             }
-            Tasks.Task<List<Extent>> task = () -> {
+            Tasks.Task<CopyPlan> task = () -> {
                 byte[] bytes = content.run();
-                List<Extent> more = sequel.of(bytes);
+                CopyPlan more = sequel.of(bytes);
                 facilities.shelf().write(name, piece.position(), bytes);
                 return more;
             };
             facilities.shelf().hold(name);
             facilities.ports().tasks().submit(kindOfTask(), task, result -> {
                 switch (result) {
-                    case Result.Ok<List<Extent>>(List<Extent> more) -> written(piece, more);
-                    case Result.Failed<List<Extent>> failed -> onFailure.accept(failed.detail());
+                    case Result.Ok<CopyPlan>(CopyPlan more) -> written(piece, more);
+                    case Result.Failed<CopyPlan> failed -> onFailure.accept(failed.detail());
                 }
                 facilities.shelf().release(name);
             });
         }
 
-        private void written(Extent piece, List<Extent> more) {
+        private void written(Extent piece, CopyPlan more) {
             if (ended || facilities.shelf().cache().isLeftOut(layer)) {
                 end();
                 return;
@@ -394,7 +396,12 @@ final class SstCopy {
             inFlight--;
             copiedBytes += piece.length();
             facilities.tally().movedBytes += piece.length();
-            toCopy.addAll(more);
+            toCopy.addAll(more.pieces());
+            if (more.pieces().isEmpty()) {
+                prefix.onWritten(piece).ifPresent(this::markLocal);
+            } else {
+                prefix = new CopiedPrefix(more);
+            }
             if (lacksRoot) {
                 lacksRoot = false;
                 fillGaps();
@@ -406,7 +413,7 @@ final class SstCopy {
         private void copyMore() {
             int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
-                copy(holder().isPresent() ? toCopy.removeFirst() : nextForStore(), bytes -> List.of());
+                copy(holder().isPresent() ? toCopy.removeFirst() : nextForStore(), bytes -> CopyPlan.NONE);
             }
             if (inFlight == 0) {
                 finish();
@@ -432,8 +439,12 @@ final class SstCopy {
             return piece;
         }
 
+        private void markLocal(Slice served) {
+            facilities.shelf().files().markLocal(new SstView(layer.run(), served));
+        }
+
         private void finish() {
-            facilities.shelf().files().markLocal(layer);
+            markLocal(layer.slice());
             copied.removeIf(part -> !isInLineage(part));
             copied.add(layer);
             if (hasReadStore) {

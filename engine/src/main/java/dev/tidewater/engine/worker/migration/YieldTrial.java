@@ -7,7 +7,7 @@ import java.time.Duration;
  * only the copy can end them. It then <em>shares</em> with them for a while, before yielding is tried again.
  */
 final class YieldTrial {
-    private static final long LENGTH_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long LENGTH_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** Less than this is chance. */
     private static final long MIN_GAIN_NANOS = Duration.ofMillis(100).toNanos();

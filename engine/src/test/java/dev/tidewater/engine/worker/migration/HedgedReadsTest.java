@@ -35,6 +35,22 @@ class HedgedReadsTest {
     }
 
     @Test
+    void aMissThatWaitsToBeSentIsReadOnlyOnceItsSourceFallsSilent() {
+        PageQuery query = new PageQuery(new byte[1], CellNames.FIRST, CellNames.LAST, 1);
+        RemoteMiss held = new RemoteMiss(new Request.Touch(query, false), 0, (_, _, _) -> reads++, _ -> {});
+        unsent.add(held);
+        hedges.onHeldBack();
+        for (int answers = 0; answers < 50; answers++) {
+            loop.runFor(20 * MILLIS);
+            hedges.onAnsweredAfter(10 * MILLIS);
+        }
+        assertThat(held.isHedged).isFalse();
+
+        loop.runFor(80 * MILLIS);
+        assertThat(held.isHedged).isTrue();
+    }
+
+    @Test
     void aSourceThatIsOnlyBusyCausesFewReads() {
         for (int answers = 0; answers < 50; answers++) {
             loop.runFor(20 * MILLIS);

@@ -3,7 +3,11 @@ package dev.tidewater.engine.worker.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.storage.cell.PackedKey;
+import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +19,7 @@ class MigrationThrottleTest {
     private static final int PIECE_BYTES = Settings.DEFAULTS.transferChunkBytes();
     private static final int SECONDS = 30;
     private static final long LARGE_MOVE_BYTES = 6L << 30;
+    private static final Response.Pages ANSWER = new Response.Pages(List.of(new PackedKey(new byte[1], new byte[256 << 10])));
 
     private final ManualLoop loop = new ManualLoop();
     private final Random random = new Random(1);
@@ -176,6 +181,38 @@ class MigrationThrottleTest {
         assertThat(megabytesPerSecondOver(1)).isGreaterThan(40);
     }
 
+    /** The loop has time to spare, since it is the source or the network that is full. */
+    @Test
+    void theCopyYieldsToFetchesThatQueueThoughEventsWaitForIt() {
+        rank = CopyRank.ofFiles(true, 0);
+        transfer(false);
+        fetchInAQueue(() -> 9000 * MILLI - loop.nanos() / 4);
+        tickFor(1, LARGE_MOVE_BYTES);
+
+        assertThat(megabytesPerSecondOver(30)).isBetween(3.0, 5.0);
+    }
+
+    @Test
+    void theCopyStopsYieldingForAWhileIfEventsFallBehindAllTheSame() {
+        rank = CopyRank.ofFiles(true, 0);
+        transfer(false);
+        fetchInAQueue(() -> 100 * MILLI + loop.nanos() / 4);
+        tickFor(11, LARGE_MOVE_BYTES);
+        assertThat(megabytesPerSecondOver(8)).isGreaterThan(25);
+
+        tickFor(3, LARGE_MOVE_BYTES);
+        assertThat(megabytesPerSecondOver(7)).isLessThan(5);
+    }
+
+    @Test
+    void anOverloadedSourceGivesTheCopyAsMuchAsMissesTakeForHalfOfTheTime() {
+        transfer(true);
+        overload(0.3);
+        serveMisses();
+
+        assertThat(megabytesPerSecondOver(40)).isBetween(12.0, 18.0);
+    }
+
     @Test
     void aFullLoopThatHasACoreToItselfDoesNotSlowTheCopy() {
         transfer(false);
@@ -238,6 +275,17 @@ class MigrationThrottleTest {
                 pull(1000, 1);
             }
         }
+    }
+
+    private void fetchInAQueue(LongSupplier ageNanos) {
+        pacer.onFetched(ANSWER, true);
+        pacer.onEventWaiting(ageNanos.getAsLong());
+        loop.schedule(10 * MILLI, () -> fetchInAQueue(ageNanos));
+    }
+
+    private void serveMisses() {
+        pacer.onMissesAnswered(ANSWER);
+        loop.schedule(10 * MILLI, this::serveMisses);
     }
 
     private long moveUntil(long bytes) {

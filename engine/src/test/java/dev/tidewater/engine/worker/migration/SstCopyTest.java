@@ -119,6 +119,30 @@ class SstCopyTest implements Tasks, Network {
     }
 
     @Test
+    void keysAreReadFromTheDiskAsSoonAsTheirPartOfAFileIsThere() throws IOException {
+        List<SstView> layers = List.of(new SstView(runOfManyKeys(), Slice.ALL));
+        SstCopy copy = copyOf(layers.getFirst(), 1);
+        SstFiles files = facilities.shelf().files();
+        copy.resume();
+        while (!files.hasLocally(layers, Keys.HASH_LIMIT / 4)) {
+            assertThat(loop.runNext()).isTrue();
+        }
+
+        int served = 0;
+        for (int number = 0; number < 50_000; number++) {
+            byte[] key = ByteBuffer.allocate(4).putInt(number).array();
+            if (files.hasLocally(layers, Keys.hash(key))) {
+                assertThat(files.read(layers, QUERY.withKey(key)).cells()).endsWith(key);
+                served++;
+            }
+        }
+
+        assertThat(served).isBetween(12_000, 40_000);
+        assertThat(files.storeReads()).isZero();
+        assertThat(lineage.isLocal()).isFalse();
+    }
+
+    @Test
     void missesWaitForEntriesFromTheStoreOnceTheyWouldCostMoreThanTheWholeCopy() throws IOException {
         byte[] entry = new ByteWriter(16).write(NAME).write(KEY).toArray();
         SstCopy copy = copyOf(new SstView(runOfOneCell(ColumnFamily.ENTRIES, entry), Slice.ALL), 0);
