@@ -76,8 +76,12 @@ To refuse or stop a job whose input lacks the limit would not help. The topic ta
 
 What is proved is that no reader can tell, if no range read the record while it was still ahead and lived to commit that. A range that hears of it only after it has read the record, because it or the witness was cut off from the leader, is in the same position, since it may not wait for its neighbours (PR58).
 
-`anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. `aRecordFromTheFutureThatIsItsPartitionsFirstIsBelievedInABacklog` is the first.
+`anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. Without a limit on the step, the first run gives the same.
 
 ## Restored jobs, and the step
 A job from a savepoint was let through without the broker's limit, although it has the longest backlog to read. It is refused like a new one (`ChangingInputIT.afterGrowthNothingWrongComesOutAndANewJobGoesOnWithTheState`).
 The limit does nothing about what the topic holds already. For that there is [the limit on a step](bug-A2-rejected-record-moves-watermark.md#a-limit-on-the-step), with which `aRecordFromTheFutureMakesNoEventLateInABacklog` passes.
+
+A partition's first record had no watermark to step from, and set it freely. It now only proposes one, and the first step counts from the earlier of the first two records
+(`aRecordFromTheFutureThatIsItsPartitionsFirstMakesNoEventLateInABacklog`). The proposal is stored as a watermark below every real time, so no checkpoint, savepoint or export needed a new field.
+The price is that a second record which is very old leaves the watermark behind, until the steps have caught up.

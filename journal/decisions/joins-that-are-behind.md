@@ -37,5 +37,16 @@ The price is that an idle job confirms its ends every 266 ms, so that a lone rec
 
 Logging a bound on the clock would be stricter than these rules, but results would then stop when there is no controller.
 
+**"A timestamp that is 5 ms older than its record's arrival is from a wrong clock."** [A second reading](../runs/second-reading-after-f82a90be.md) saw 2 of 13,040 events get a later row on a crowded machine.
+A sound sender takes longer than that whenever it lingers or lacks a core. The join then disbelieved the stamp, and showed the event any change that was read up to 100 ms after it.
+That fits the run, in which the transactional table was spared: its changes take longer to become visible, which hides the event's delay. The run itself was not traced.
+`anEventThatItsSenderHeldUpDoesNotSeeAChangeThatWasSentAfterItArrived` shows the fault with right clocks. A sender is now allowed 0.4 s.
+The price is paid by a sender whose clock is behind by less than 0.8 s, and who sends within a round after a change: its event can now miss that change.
+
+**"The load ends so soon that nobody can tell."** It ends when the leader has noticed the stream's first record, and all changes until then lost their stamps. So 36 of a job's first 44,320 events
+got a later row, and if the job was down then, all did (`FirstEventsOfAJoinTest`). Two mends were weighed.
+- End the load when the job is created. A table that is filled after that would then be missing for a backfill, which was right at `f82a90be`.
+- Keep the stamps of the changes since the load began, and let only events from before then see past them. This won. It costs no bytes, since the mark is the stamp's sign.
+
 ## Not measured
 A round writes a mark from each worker to each partition of the join's topic. At 320 workers and 960 partitions that is 307,200 small records, as for watermarks that timers wait for. No join has been run at that size.

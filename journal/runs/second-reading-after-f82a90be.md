@@ -10,11 +10,11 @@ A tester who wrote none of these changes tried to break them. Everything ran on 
 | `RecreatedOutputIT`, once in CI | A skip gave up results that had only been held back | Fixed, as [O4](../bugs/bug-O4-held-results-count-as-in-doubt.md) |
 | `simulate --job OUTPUTS --seed 7`, with the fix of O4 | The operator resent records to a topic that had been created again. The job reported them as repeats, truly, and the simulated operator never accepted that | The operator was mended; see below |
 | `LostTailsTest.aWorkerThatWasSeenToExitIsNotWaitedForOnceItsAddressHasGoneSilent` | The leader fenced a killed worker between the closing of its connections and the refusal of a new one. It never counted that refusal, and so waited for the worker's last batches | Fixed: a refusal counts for one tick after the fence |
-| Five joins in one job, through a grow, a pause, an outage of 7 s and a shrink | Of 13,040 events each, `joinAsOf` and a `join` with a transactional table got all right. A `join` with an aggregated table gave 2 a later row, during the pause | Probably the rule for events with old timestamps, which cannot tell them from events that their sender held up. A second run did not repeat it |
+| Five joins in one job, through a grow, a pause, an outage of 7 s and a shrink | Of 13,040 events each, `joinAsOf` and a `join` with a transactional table got all right. A `join` with an aggregated table gave 2 a later row, during the pause | Probably the rule for events with old timestamps, which took a sender's delay of 5 ms for a wrong clock. [That is fixed](../decisions/joins-that-are-behind.md#wrong-guesses). A second run did not repeat it |
 | The same run | With `inTimeOrder()` before the stream, 797 events got the row of the time when their timer fired. With it before the table, 367 missed a change that was still held | By design |
-| That second run, with two joins | 36 of 44,320 events got a later row. All were among the job's first | A job counts as new until it has noticed its stream's first record |
+| That second run, with two joins | 36 of 44,320 events got a later row. All were among the job's first | A job counted as new until it had noticed its stream's first record. [Fixed](../decisions/joins-that-are-behind.md#wrong-guesses) |
 
-[The manual](../../docs/joins.md#which-row-join-sees) promised more than the last three rows allow, and now states them.
+[The manual](../../docs/joins.md#which-row-join-sees) states the rule for timers.
 The first draft of `RandomStateTest` also failed twice by its own fault: it gave no first order, and it did not restart the workers that it killed.
 
 ## Tiny spans

@@ -114,7 +114,8 @@ public final class EventTime<V> {
     /**
      * Lets one record raise the watermark by at most this much, whatever its time is and whatever becomes of it. One wrong time
      * then takes at most a step from the lateness, so give a lateness of the input's disorder plus the step. After a gap in the
-     * input, the watermark catches up by one step for each record. The first record of a partition sets it freely.
+     * input, the watermark catches up by one step for each record. A partition has no watermark until its
+     * second record, and its first step counts from the earlier of the two.
      */
     public EventTime<V> steppingAtMost(Duration step) {
         return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, lateTopic, allowsFutureTimes, step);

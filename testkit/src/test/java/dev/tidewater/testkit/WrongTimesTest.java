@@ -221,6 +221,18 @@ class WrongTimesTest {
         assertThat(job.takeRejects("late")).hasSize(89);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aRecordOfTodayThatIsTheFirstOfABackfillMakesNoEventLate(Disruption disruption) {
+        JobHarness job = counting(BY_FIELD.steppingAtMost(Duration.ofSeconds(5)), _ -> true, disruption);
+
+        in(job).send("eve", NOW).send("ann", NOW - DAY).send("bob", NOW - DAY + 6_000);
+        assertThat(job.takeRejects("late")).isEmpty();
+
+        in(job).send("ann", NOW - 2 * DAY);
+        assertThat(job.takeRejects("late")).as("one that is late indeed").hasSize(1);
+    }
+
     @Test
     void stepsGoOnFromWhereIdlenessHasLeftTheWatermark() {
         JobHarness job = counting(

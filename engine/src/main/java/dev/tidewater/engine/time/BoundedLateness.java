@@ -114,7 +114,7 @@ public final class BoundedLateness implements WatermarkRule {
     @Override
     public void onStart(Checkpoint checkpoint) {
         watermark = checkpoint.watermark();
-        inheritedWatermark = watermark;
+        inheritedWatermark = ProposedWatermark.orNone(watermark);
         future.inherit(checkpoint.source().futureRecords());
     }
 
@@ -155,11 +155,10 @@ public final class BoundedLateness implements WatermarkRule {
     @Override
     public Watermark raise(Watermark before, long millis, Records records, int index) {
         // A step counts from the exact watermark, which is worked out only if the step may be too long.
-        long next = isBeyondAStep(before.atLeast(), millis)
-                        && before.millis() != NONE
-                        && isBeyondAStep(before.millis(), millis)
-                ? before.millis() + maxStepMillis
-                : millis;
+        long next =
+                maxStepMillis != NO_LIMIT && ProposedWatermark.isBeyondAStep(before.atLeast(), millis, maxStepMillis)
+                        ? ProposedWatermark.afterStep(before.millis(), millis, maxStepMillis)
+                        : millis;
         watermark = Math.max(watermark, next);
         if (next <= before.atLeast()) {
             return before;
@@ -226,10 +225,6 @@ public final class BoundedLateness implements WatermarkRule {
                 "event time waits, since the latest events are all more than a minute ahead of their Kafka"
                         + " records' timestamps. Mend the senders' clocks, or if such times are right, upgrade the job with"
                         + " allowingFutureTimes()"));
-    }
-
-    private boolean isBeyondAStep(long from, long to) {
-        return maxStepMillis != NO_LIMIT && to > from && Long.compareUnsigned(to - from, maxStepMillis) > 0;
     }
 
     private boolean isLeap(long millis) {

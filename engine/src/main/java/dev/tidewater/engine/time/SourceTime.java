@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.api.EventTime;
 import java.nio.ByteBuffer;
 
 /**
@@ -8,8 +9,9 @@ import java.nio.ByteBuffer;
  * @param stampMillis the record's timestamp, which is negative if it has none. It is only ever compared with other records'
  * @param sentAfterMillis a time of the {@link ProgressClock} at which Kafka had not acknowledged the record yet
  * @param readMillis a time of that clock at which the job had read it
+ * @param isLoaded whether it is a change that was made while a new job loaded its table. A backfill sees it, whatever its timestamp
  */
-public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis) {
+public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis, boolean isLoaded) {
     private static final long NO_STAMP = -1;
 
     /** A join takes such a record as it arrives. */
@@ -23,12 +25,24 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
     /** Of two ranges that keep up, one may read this much later than the other. */
     private static final long READ_JITTER_MILLIS = 100;
 
+    /** A sound sender may keep a record this long after it has stamped it: for its {@code linger.ms}, or for want of a core. */
+    private static final long SENDING_MILLIS = 400;
+
+    public SourceTime(long stampMillis, long sentAfterMillis, long readMillis) {
+        this(Math.max(stampMillis, NO_STAMP), sentAfterMillis, readMillis, false);
+    }
+
+    /** A loaded change's stamp is stored with its bits inverted. */
     public static SourceTime readFrom(ByteBuffer in) {
-        return new SourceTime(in.getLong(), in.getLong(), in.getLong());
+        long stored = in.getLong();
+        boolean isLoaded = stored < NO_STAMP;
+        return new SourceTime(isLoaded ? ~stored : stored, in.getLong(), in.getLong(), isLoaded);
     }
 
     public ByteBuffer writeTo(ByteBuffer out) {
-        return out.putLong(stampMillis).putLong(sentAfterMillis).putLong(readMillis);
+        return out.putLong(isLoaded ? ~stampMillis : stampMillis)
+                .putLong(sentAfterMillis)
+                .putLong(readMillis);
     }
 
     public boolean hasStamp() {
@@ -39,13 +53,25 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
         return readMillis <= sentAfterMillis + PROMPT_MILLIS;
     }
 
-    public SourceTime withoutStamp() {
-        return new SourceTime(NO_STAMP, sentAfterMillis, readMillis);
+    public SourceTime readAt(long millis) {
+        return new SourceTime(stampMillis, sentAfterMillis, millis, isLoaded);
+    }
+
+    /**
+     * For a change in a table's load. Unless it was made since the load began, it loses its stamp, so that every event sees it.
+     *
+     * @param loadStartMillis a positive time of day
+     */
+    public SourceTime inLoadSince(long loadStartMillis) {
+        boolean isRecent =
+                stampMillis > loadStartMillis && stampMillis <= readMillis + EventTime.USUALLY_AHEAD_AT_MOST.toMillis();
+        return new SourceTime(isRecent ? stampMillis : NO_STAMP, sentAfterMillis, readMillis, isRecent);
     }
 
     /**
      * Whether this record counts as sent after another that has a later timestamp. That is certain if the other had been read by then.
-     * Of two that were read promptly and at about the same time, it is assumed if their timestamps are too far apart to be true.
+     * Of two that were read promptly and at about the same time, it is assumed if their timestamps are too far apart to be true,
+     * even of a sender that took its time.
      */
     public boolean follows(long otherStampMillis, long otherReadMillis, boolean otherIsPrompt) {
         if (otherReadMillis < sentAfterMillis) {
@@ -54,6 +80,6 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
         return isPrompt()
                 && otherIsPrompt
                 && otherReadMillis <= readMillis + READ_JITTER_MILLIS
-                && otherStampMillis - stampMillis > otherReadMillis - sentAfterMillis + ProgressClock.TOLERANCE_MILLIS;
+                && otherStampMillis - stampMillis > otherReadMillis - sentAfterMillis + SENDING_MILLIS;
     }
 }

@@ -21,10 +21,12 @@ import java.util.List;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a running join waits for, and what it does not. A row is a number, and a result is the row that its event saw, or 0. */
 class JoinWaitsTest extends StagedCounts {
-    private static final String ROWS = "rows";
+    static final String ROWS = "rows";
 
     JoinWaitsTest() {
         super(joining());
@@ -108,6 +110,21 @@ class JoinWaitsTest extends StagedCounts {
         assertThat(laterResults()).isEqualTo(upTo(60));
     }
 
+    /** As with a producer's linger.ms, or a busy sender. */
+    @ParameterizedTest
+    @ValueSource(longs = {20, 100, 300})
+    void anEventThatItsSenderHeldUpDoesNotSeeAChangeThatWasSentAfterItArrived(long heldMillis) {
+        for (int row = 1; row <= 60; row++) {
+            produce(ROWS, row, 0);
+            world.timeline().runFor((400 + 7 * row) * MILLIS);
+            produce(INPUT, 0, heldMillis);
+            world.timeline().runFor((1 + row % 3 * 20) * MILLIS);
+        }
+        pass(1);
+
+        assertThat(laterResults()).isEqualTo(upTo(60));
+    }
+
     private List<Long> laterResults() {
         return counts().stream().skip(1).toList();
     }
@@ -128,7 +145,7 @@ class JoinWaitsTest extends StagedCounts {
         only(topic).produce(List.of(record), world.timeline().wallMillis() - ageMillis, 0);
     }
 
-    private static Job joining() {
+    static Job joining() {
         Pipeline pipeline = new Pipeline();
         pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
                 .byKey()

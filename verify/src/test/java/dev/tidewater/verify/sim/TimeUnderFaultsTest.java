@@ -593,14 +593,13 @@ class TimeUnderFaultsTest {
         assertThat(published).containsExactly("out ann", "out ann", "out ann");
     }
 
-    /** The log is byte for byte that of a sound record and a late one. Only the broker's limit on stamps keeps it from being written. */
     @Test
-    void aRecordFromTheFutureThatIsItsPartitionsFirstIsBelievedInABacklog() {
+    void aRecordFromTheFutureThatIsItsPartitionsFirstMakesNoEventLateInABacklog() {
         start(() -> timed(byField().steppingAtMost(Duration.ofSeconds(2))), 0);
 
         readABacklogThatBeginsInTheFuture();
 
-        assertThat(published).containsExactlyInAnyOrder("out ann", "late ann");
+        assertThat(published).containsExactly("out ann", "out ann");
     }
 
     private void readABacklogThatBeginsInTheFuture() {

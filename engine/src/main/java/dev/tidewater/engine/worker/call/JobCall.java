@@ -38,6 +38,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -203,7 +204,7 @@ public final class JobCall<K, V> implements Context {
         leastNowMillis = due.timer().domain() == Timer.Domain.PROCESSING_TIME ? nowMillis : Long.MIN_VALUE;
         key = ofKey;
         timer = due.timer();
-        watermark = Watermark.of(atWatermark);
+        watermark = Watermark.of(ProposedWatermark.orNone(atWatermark));
         keyIsHot = false;
         return parking.start(code);
     }

@@ -4,6 +4,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.Watermark;
@@ -140,7 +141,7 @@ public final class TimerChanges implements Timers {
         readsWatermark = true;
         unwinding |= !watermark.isSettled();
         throwIfUnwinding();
-        return watermark.millis();
+        return ProposedWatermark.orNone(watermark.millis());
     }
 
     @Override

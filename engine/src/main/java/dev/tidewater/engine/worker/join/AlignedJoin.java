@@ -77,8 +77,9 @@ public final class AlignedJoin<K, V> {
 
     private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
             throws Exception {
+        boolean isBackfill = input != null && input.isBackfill(source);
         Optional<byte[]> earlier = source.hasStamp() && source.stampMillis() < summary.newestStampMillis()
-                ? RowHistory.of(context).seenBy(source, streamMillis, summary.newestStampMillis())
+                ? RowHistory.of(context).seenBy(source, isBackfill, streamMillis, summary.newestStampMillis())
                 : Optional.empty();
         if (input == null || earlier.isEmpty()) {
             stage.function().process(key, event, context);

@@ -44,6 +44,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     private final CoverageSink coverage;
     private final SenderProgress stream;
     private final SenderProgress table;
+    private final LongSupplier loadStartMillis;
 
     /** The table's progress counts as soon as the changes before its mark have been applied. */
     private final Staircase appliedTable = new Staircase();
@@ -73,13 +74,15 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
             ProgressClock clock,
             CoverageSink coverage,
             SenderProgress stream,
-            SenderProgress table) {
+            SenderProgress table,
+            LongSupplier loadStartMillis) {
         this.input = input;
         this.lookup = lookup;
         this.clock = clock;
         this.coverage = coverage;
         this.stream = stream;
         this.table = table;
+        this.loadStartMillis = loadStartMillis;
         this.lastDueMillis = clock.nowMillis();
     }
 
@@ -186,15 +189,18 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
         long readMillis = source.readMillis();
         boolean mayBeBehind = clock.precedesLeap(readMillis)
                 || readMillis + ProgressClock.TOLERANCE_MILLIS < (isChange ? table : stream).deliveredMillis();
-        return mayBeBehind && readMillis != WatermarkRule.NONE
-                ? new SourceTime(source.stampMillis(), source.sentAfterMillis(), clock.nowMillis())
-                : source;
+        return mayBeBehind && readMillis != WatermarkRule.NONE ? source.readAt(clock.nowMillis()) : source;
     }
 
     /** Whether the row of the event at an offset has had every change that Kafka had acknowledged when the event was read. */
     boolean isRowComplete(int hash, long offset, SourceTime event) {
         boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset;
         return isPast(mayChange ? appliedTable.advanceTo(input.position()) : table.readMillis(), event.readMillis());
+    }
+
+    /** Whether an event is from before the table's load, and so may be older than every version of its row that is left. */
+    boolean isBackfill(SourceTime event) {
+        return event.stampMillis() < loadStartMillis.getAsLong();
     }
 
     /** Every event that is still to arrive was sent after this time. */

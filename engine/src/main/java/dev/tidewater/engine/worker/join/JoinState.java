@@ -113,9 +113,13 @@ public final class JoinState {
      *
      * @param replacedMillis when the job read the change that replaced it
      * @param wasPrompt whether the job kept up then
+     * @param wasLoaded see {@link SourceTime#isLoaded}
      * @param value the change that would bring it back, as it would be in the join's topic
      */
-    record EarlierRow(long replacedMillis, boolean wasPrompt, byte[] value) {
+    record EarlierRow(long replacedMillis, boolean wasPrompt, boolean wasLoaded, byte[] value) {
+        private static final int PROMPT = 1;
+        private static final int LOADED = 2;
+
         /** Whether an event that was sent after a time may have been sent while this was the row. */
         boolean matters(long sentAfterMillis) {
             return replacedMillis >= sentAfterMillis;
@@ -124,13 +128,15 @@ public final class JoinState {
         private byte[] toBytes() {
             return ByteBuffer.allocate(Long.BYTES + 1 + value.length)
                     .putLong(replacedMillis)
-                    .put((byte) (wasPrompt ? 1 : 0))
+                    .put((byte) ((wasPrompt ? PROMPT : 0) | (wasLoaded ? LOADED : 0)))
                     .put(value)
                     .array();
         }
 
         private static EarlierRow read(ByteBuffer in) {
-            return new EarlierRow(in.getLong(), in.get() != 0, rest(in));
+            long replacedMillis = in.getLong();
+            byte flags = in.get();
+            return new EarlierRow(replacedMillis, (flags & PROMPT) != 0, (flags & LOADED) != 0, rest(in));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
@@ -7,7 +8,9 @@ import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
@@ -33,6 +36,9 @@ public final class Joins {
     /** For each join's stage, the time up to which the changes that are read belong to the table's load. */
     private final long[] loadMillis;
 
+    /** For each join's stage, the time of day at which that load began. */
+    private final long[] loadStartMillis;
+
     private JobTopology topology;
     private @Nullable InputProgress running;
     private boolean wantsProgress = true;
@@ -50,6 +56,7 @@ public final class Joins {
         }
         this.readers = job.outputs().stream().mapToInt(this::readerOf).toArray();
         this.loadMillis = new long[stages.size()];
+        this.loadStartMillis = new long[stages.size()];
         Arrays.fill(loadMillis, WatermarkRule.NONE);
         update(topology);
     }
@@ -59,6 +66,7 @@ public final class Joins {
         involved.stream()
                 .forEach(stage -> loadMillis[stage] =
                         isLoading(stage) ? Long.MAX_VALUE : Math.min(loadMillis[stage], clock.nowMillis()));
+        involved.stream().forEach(stage -> loadStartMillis[stage] = loadStartOf(stage));
     }
 
     public ProgressClock clock() {
@@ -97,7 +105,8 @@ public final class Joins {
                 clock,
                 coverage,
                 progressOf(lookup.sides().stream(), input),
-                progressOf(lookup.sides().table(), input));
+                progressOf(lookup.sides().table(), input),
+                () -> loadStartMillis[number]);
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */
@@ -129,13 +138,14 @@ public final class Joins {
         return new SourceTime(stampMillis, sentAfterMillis, clock.nowMillis());
     }
 
-    /** The rows that a new job loads lose their stamps, so that every event sees them. */
+    /** The rows that a new job loads are marked, so that a backfill sees them all. */
     public byte[] envelope(int output, long timestampMillis, SourceTime source, byte[] value) {
         TableLookup<?, ?> lookup = job.stages().get(readers[output]).tableLookup();
         boolean isLoaded = lookup != null
                 && source.readMillis() <= loadMillis[readers[output]]
                 && lookup.isChange(value, 0, value.length);
-        return Envelope.ofEvent(timestampMillis, isLoaded ? source.withoutStamp() : source, value);
+        long startMillis = loadStartMillis[readers[output]];
+        return Envelope.ofEvent(timestampMillis, isLoaded ? source.inLoadSince(startMillis) : source, value);
     }
 
     /** Says that some join waits, or soon will, to hear that its sides have come past the present. */
@@ -154,6 +164,26 @@ public final class Joins {
         TableLookup<?, ?> lookup = job.stages().get(stage).tableLookup();
         List<String> waiting = lookup == null ? List.of() : lookup.sides().waiting();
         return !waiting.isEmpty() && partitionsOf(waiting).allMatch(topology::awaitsTables);
+    }
+
+    /**
+     * It is the end of time if the clock was a test's, or if the table has lost input. What is written to mend that is newer than the
+     * events that wait for it.
+     */
+    private long loadStartOf(int stage) {
+        TableLookup<?, ?> lookup = job.stages().get(stage).tableLookup();
+        List<String> waiting = lookup == null ? List.of() : lookup.sides().waiting();
+        List<InputState> tables = job.stages().stream()
+                .filter(stream -> waiting.contains(stream.name()))
+                .flatMap(stream -> job.awaitedBy(stream).stream())
+                .map(table -> topology.inputs().get(job.stages().indexOf(table)).state())
+                .toList();
+        long startMillis = tables.stream()
+                .flatMap(table -> table.tableLoad().stream())
+                .mapToLong(TableLoad::startedMillis)
+                .reduce(topology.createdMillis(), Math::max);
+        boolean isWhole = tables.stream().allMatch(table -> table.resets().isEmpty());
+        return isWhole && startMillis >= EventTime.FIRST_REAL_MILLIS ? startMillis : Long.MAX_VALUE;
     }
 
     private SenderProgress progressOf(List<String> senders, InputQueue input) {

@@ -21,7 +21,9 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
 
     /** Notes a change that is stamped later than all before it. */
     void append(SourceTime change, byte[] replacedRow) {
-        rows.put(change.stampMillis(), new EarlierRow(change.readMillis(), change.isPrompt(), replacedRow));
+        rows.put(
+                change.stampMillis(),
+                new EarlierRow(change.readMillis(), change.isPrompt(), change.isLoaded(), replacedRow));
     }
 
     /**
@@ -42,9 +44,10 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
     /**
      * Empty if the event sees the present row.
      *
+     * @param isBackfill whether the event is stamped before the table's load began
      * @param streamMillis the stream's progress when the event arrived
      */
-    Optional<byte[]> seenBy(SourceTime event, long streamMillis, long newestStampMillis) {
+    Optional<byte[]> seenBy(SourceTime event, boolean isBackfill, long streamMillis, long newestStampMillis) {
         // Those that it follows come first. There may be any number, so they are passed by halves.
         Optional<byte[]> seen = Optional.empty();
         long low = event.stampMillis();
@@ -52,7 +55,7 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         for (long after = low; low < high; after = low + (high - low) / 2) {
             Optional<Map.Entry<Long, EarlierRow>> next =
                     rows.scan(after + 1, null).first();
-            if (next.isEmpty() || !follows(event, streamMillis, next.get())) {
+            if (next.isEmpty() || !follows(event, isBackfill, streamMillis, next.get())) {
                 seen = next.map(entry -> entry.getValue().value());
                 high = after;
             } else {
@@ -78,9 +81,11 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         return Optional.empty();
     }
 
-    private static boolean follows(SourceTime event, long streamMillis, Map.Entry<Long, EarlierRow> change) {
+    private static boolean follows(
+            SourceTime event, boolean isBackfill, long streamMillis, Map.Entry<Long, EarlierRow> change) {
         EarlierRow replaced = change.getValue();
         return !replaced.matters(streamMillis)
+                || (isBackfill && replaced.wasLoaded())
                 || event.follows(change.getKey(), replaced.replacedMillis(), replaced.wasPrompt());
     }
 }

@@ -23,6 +23,7 @@ import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
@@ -274,7 +275,8 @@ public final class RangeProcessor {
 
     /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
     public long firedThrough() {
-        return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
+        return ProposedWatermark.orNone(
+                timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark()));
     }
 
     /** Marks of earlier stages that are lower than this would make no difference to its timers. */

@@ -28,6 +28,10 @@ import org.junit.jupiter.api.Test;
 /** Holds a range's lazy watermark to the eager rule, which runs the function on every record in turn. */
 class LazyWatermarkTest {
     private static final long NONE = WatermarkRule.NONE;
+
+    /** Is added to what a first record proposes. */
+    private static final long PROPOSED = NONE + (1L << 60);
+
     private static final Range RANGE = new Range(0, new Slice(0, 1));
     private static final int RECORDS = 400;
 
@@ -173,8 +177,16 @@ class LazyWatermarkTest {
             long next = log.get(i).accepted()
                     ? log.get(i).millis() - time.lateness().toMillis() - 1
                     : NONE;
-            if (time.maxStep() != null && before[i] != NONE) {
-                next = Math.min(next, before[i] + time.maxStep().toMillis());
+            if (time.maxStep() != null && next != NONE) {
+                long step = time.maxStep().toMillis();
+                if (before[i] == NONE) {
+                    next += PROPOSED;
+                } else if (before[i] < PROPOSED / 2) {
+                    long first = before[i] - PROPOSED;
+                    next = Math.min(Math.max(first, next), Math.min(first, next) + step);
+                } else {
+                    next = Math.min(next, before[i] + step);
+                }
             }
             before[i + 1] = Math.max(before[i], next);
         }
