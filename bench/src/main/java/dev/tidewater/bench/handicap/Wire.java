@@ -14,8 +14,8 @@ final class Wire {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** A thread inherits the niceness of the one that starts it, and the first to send is a warm-up's, which is low. */
-    private static final ExecutorService STARTER =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("wire-starter").factory());
+    private static final ExecutorService STARTER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("wire-starter").factory());
 
     private final BlockingQueue<Message> queue = new LinkedBlockingQueue<>();
     private final long delayNanos;

@@ -71,7 +71,8 @@ public final class ShuffleCompressor {
         }
         shuffled = atLeast(shuffled, length);
         try {
-            if (LZ4.safeDecompressor().decompress(bytes, in.position(), in.remaining(), shuffled, 0, length) != length) {
+            if (LZ4.safeDecompressor().decompress(bytes, in.position(), in.remaining(), shuffled, 0, length)
+                    != length) {
                 throw new MalformedException("compressed bytes hold less than they say");
             }
         } catch (LZ4Exception | IndexOutOfBoundsException e) {

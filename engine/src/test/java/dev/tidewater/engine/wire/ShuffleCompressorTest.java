@@ -56,7 +56,9 @@ class ShuffleCompressorTest {
     private byte[] history() {
         ByteBuffer cells = ByteBuffer.allocate(3360 * 20);
         for (int slot = 0; cells.hasRemaining(); slot++) {
-            cells.putInt(0x0D011100 | (slot & 0xFF)).putLong(random.nextInt(500)).putLong(random.nextLong());
+            cells.putInt(0x0D011100 | (slot & 0xFF))
+                    .putLong(random.nextInt(500))
+                    .putLong(random.nextLong());
         }
         return cells.array();
     }

@@ -247,7 +247,8 @@ public final class SstFiles {
         List<Milestone> milestones = new ArrayList<>();
         for (int step = 1; step < MILESTONES && slice.width() >= MILESTONES; step++) {
             Slice served = new Slice(slice.from(), slice.from() + slice.width() / MILESTONES * step);
-            milestones.add(new Milestone(segments.position(segments.partsOf(served).until()), served));
+            milestones.add(
+                    new Milestone(segments.position(segments.partsOf(served).until()), served));
         }
         return new CopyPlan(
                 cut(segments.position(needed.from()), segments.position(needed.until()), chunkBytes), milestones);

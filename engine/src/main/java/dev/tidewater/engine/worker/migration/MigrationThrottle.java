@@ -112,7 +112,8 @@ public final class MigrationThrottle {
 
     /** Hears of an answer to misses, whether this node gives it or gets it. */
     void onMissesAnswered(Response.Pages answer) {
-        window.onMisses(answer.bytes() + (long) TransferRate.BYTES_PER_MISS * answer.packedKeys().size());
+        window.onMisses(answer.bytes()
+                + (long) TransferRate.BYTES_PER_MISS * answer.packedKeys().size());
     }
 
     /** Says that this node exits after so long, whatever it has yet to send. */

@@ -2,8 +2,8 @@ package dev.tidewater.engine.worker.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import java.util.List;
 import java.util.Random;
@@ -19,7 +19,8 @@ class MigrationThrottleTest {
     private static final int PIECE_BYTES = Settings.DEFAULTS.transferChunkBytes();
     private static final int SECONDS = 30;
     private static final long LARGE_MOVE_BYTES = 6L << 30;
-    private static final Response.Pages ANSWER = new Response.Pages(List.of(new PackedKey(new byte[1], new byte[256 << 10])));
+    private static final Response.Pages ANSWER =
+            new Response.Pages(List.of(new PackedKey(new byte[1], new byte[256 << 10])));
 
     private final ManualLoop loop = new ManualLoop();
     private final Random random = new Random(1);
