@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Demand;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ public final class Overloads {
 
     private final Map<Term, Long> behindSinceNanos = new HashMap<>();
     private final Set<Term> overloaded = new TreeSet<>();
+    private final Set<Term> withBacklog = new HashSet<>();
     private long waitNanos;
     private long rescuedNanos;
     private long troubledNanos;
@@ -42,7 +44,11 @@ public final class Overloads {
     public void observe(long nowNanos, Map<Term, List<Demand>> demands) {
         behindSinceNanos.keySet().removeIf(worker -> !isBehind(demands.getOrDefault(worker, List.of())));
         overloaded.clear();
+        withBacklog.clear();
         demands.forEach((worker, own) -> {
+            if (hasBacklog(own)) {
+                withBacklog.add(worker);
+            }
             if (isBehind(own) && nowNanos - behindSinceNanos.computeIfAbsent(worker, _ -> nowNanos) >= LASTING_NANOS) {
                 overloaded.add(worker);
             }
@@ -68,12 +74,11 @@ public final class Overloads {
         } else if (nowNanos - troubledNanos >= CALM_NANOS) {
             waitNanos = 0;
         }
-        double mean =
-                loads.values().stream().mapToLong(Long::longValue).average().orElse(0);
-        boolean anyHasRoom = !behindSinceNanos.keySet().containsAll(loads.keySet());
+        double mean = meanOf(loads);
+        boolean hasRoom = isThereRoom(loads);
         boolean wouldHelp = overloaded.stream()
                 .filter(loads::containsKey)
-                .anyMatch(worker -> byOneKey || (anyHasRoom && loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean));
+                .anyMatch(worker -> byOneKey || (hasRoom && loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean));
         if (nowNanos < measuredFromNanos || !wouldHelp || (waitNanos > 0 && nowNanos - rescuedNanos < waitNanos)) {
             return false;
         }
@@ -82,10 +87,34 @@ public final class Overloads {
         return true;
     }
 
+    /**
+     * Whether most of what a plan would move to even out these loads would go to workers with no backlog. The others have no time for
+     * it, even if they are catching up, and a move's misses would put them further behind.
+     */
+    public boolean isThereRoom(Map<Term, Long> loads) {
+        double mean = meanOf(loads);
+        return loads.entrySet().stream()
+                        .mapToDouble(load ->
+                                Math.max(0, mean - load.getValue()) * (withBacklog.contains(load.getKey()) ? -1 : 1))
+                        .sum()
+                >= 0;
+    }
+
+    private static double meanOf(Map<Term, Long> loads) {
+        return loads.values().stream().mapToLong(Long::longValue).average().orElse(0);
+    }
+
+    private static boolean hasBacklog(List<Demand> demands) {
+        return demands.stream().mapToLong(Demand::backlog).sum() > SECONDS_OF_A_BACKLOG * callsPerSecond(demands);
+    }
+
+    private static double callsPerSecond(List<Demand> demands) {
+        return demands.stream().mapToLong(Demand::allCallsPerMinute).sum() / 60.0;
+    }
+
     private static boolean isBehind(List<Demand> demands) {
-        double made = demands.stream().mapToLong(Demand::allCallsPerMinute).sum() / 60.0;
         double arriving = demands.stream().mapToLong(Demand::arrivalsPerMinute).sum() / 60.0;
         long backlog = demands.stream().mapToLong(Demand::backlog).sum();
-        return backlog > SECONDS_OF_A_BACKLOG * made && backlog > SECONDS_TO_CATCH_UP * (made - arriving);
+        return hasBacklog(demands) && backlog > SECONDS_TO_CATCH_UP * (callsPerSecond(demands) - arriving);
     }
 }

@@ -111,7 +111,7 @@ final class Autoscaler {
         rates.keySet().removeIf(this::waitsForKafka);
         boolean isSettled = isSettled();
         return loads.overloads().isRescueDue(context.nanos(), isSettled, rates, loads.isAnyOverloadedByOneKey())
-                || (isSettled && hotSpots.isDue(context.nanos(), rates));
+                || (isSettled && loads.overloads().isThereRoom(rates) && hotSpots.isDue(context.nanos(), rates));
     }
 
     private void observe() {

@@ -97,10 +97,18 @@ final class LoadWindow {
         return ageNanos >= LATE_FOR_STATE_NANOS && idleShare() >= 2 * IDLE_SHARE_WHEN_FULL;
     }
 
-    /** Whether the loop has had to share its core. If not, the copy runs on other cores, and slowing it gives events nothing. */
+    /**
+     * Whether the loop has had to share its core. If not, the copy runs on other cores, and slowing it gives events nothing. Beside an
+     * idle core, the time that the loop lost went to the collector or to a hypervisor.
+     */
     boolean isCrowded() {
         double runningShare = (double) (loop.cpuNanos() - cpuAtStartNanos) / nanos();
-        return 1 - idleShare() - runningShare >= LOST_SHARE_WHEN_CROWDED;
+        return !loop.hasIdleCore() && 1 - idleShare() - runningShare >= LOST_SHARE_WHEN_CROWDED;
+    }
+
+    /** Whether a backlog is paying for misses between workers, which a core that it cannot use itself could end. */
+    boolean couldIdleCoreEndMisses() {
+        return areEventsShortOfTime() && missBytes > 0 && loop.hasIdleCore();
     }
 
     double idleShare() {

@@ -10,7 +10,7 @@ import dev.tidewater.engine.protocol.Settings;
  *       rate halves, whatever the move's deadline needs. While a {@link YieldTrial} finds that this is in vain, it keeps as much as
  *       misses take.
  *   <li>If events wait for the copy, or it is behind its {@link MovePace}, it <em>hurries</em>: it takes all but a fifth of the
- *       loop's time.
+ *       loop's time. It also hurries, up to a limit, if a full loop has misses and another core is idle.
  *   <li>Otherwise it <em>strolls</em>, and leaves the loop idle for a third to a half of the time. Queues show only once the
  *       processor is full, and then the next burst or collection puts events far behind.
  * </ol>
@@ -29,6 +29,9 @@ final class TransferRate {
     static final int BYTES_PER_MISS = 4 << 10;
 
     private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
+    /** Sending or receiving this much takes under a tenth of the loop's time. */
+    private static final double BYTES_PER_SECOND_BESIDE_A_FULL_LOOP = 48 << 20;
+
     private static final double YIELD = 0.5;
     private static final double HURRY = 1.6;
     private static final double RISE = 1.12;
@@ -108,6 +111,9 @@ final class TransferRate {
         boolean hasRoom = idleShare >= IDLE_SHARE_TO_HURRY || !isCrowded;
         double hurried = hasRoom ? HURRY * bytesPerSecond : bytesPerSecond / RISE;
         double goal = !window.isCopyAwaited() ? 0 : isLimiting ? hurried : bytesPerSecond;
+        if (delay == CommitDelay.Level.NONE && window.couldIdleCoreEndMisses()) {
+            goal = Math.max(goal, BYTES_PER_SECOND_BESIDE_A_FULL_LOOP);
+        }
         return Math.max(strolled(window, delay, isLimiting), Math.min(hurried, Math.max(goal, pace.wanted())));
     }
 

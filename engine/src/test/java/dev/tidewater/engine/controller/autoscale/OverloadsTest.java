@@ -36,6 +36,11 @@ class OverloadsTest {
         assertThat(secondsOfRescues(demand(2000, 9000), demand(1100, 3000), 0)).isEmpty();
     }
 
+    @Test
+    void aWorkerThatIsStillCatchingUpHasNoRoom() {
+        assertThat(secondsOfRescues(demand(1500, 9000), demand(600, 5000), 0)).isEmpty();
+    }
+
     private static List<Integer> secondsOfRescues(Demand first, Demand second, int settledFrom) {
         Overloads overloads = new Overloads();
         Map<Term, Long> loads = Map.of(FIRST, first.arrivalsPerMinute(), SECOND, second.arrivalsPerMinute());

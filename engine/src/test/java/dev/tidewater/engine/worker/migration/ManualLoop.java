@@ -9,6 +9,7 @@ public final class ManualLoop implements Loop {
     private long now;
     private long busyNanos;
     private long waitedNanos;
+    private boolean hasIdleCore;
 
     /** Returns whether there was anything to run. */
     boolean runNext() {
@@ -49,6 +50,15 @@ public final class ManualLoop implements Loop {
     /** Says that for part of its busy time the loop did not run. */
     void waitedForACore(long nanos) {
         waitedNanos += nanos;
+    }
+
+    void leaveACoreIdle() {
+        hasIdleCore = true;
+    }
+
+    @Override
+    public boolean hasIdleCore() {
+        return hasIdleCore;
     }
 
     @Override

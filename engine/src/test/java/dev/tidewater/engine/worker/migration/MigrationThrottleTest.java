@@ -214,6 +214,18 @@ class MigrationThrottleTest {
         assertThat(megabytesPerSecondOver(40)).isBetween(12.0, 18.0);
     }
 
+    /** The collector stops the loop for a third of the time. At its deadline's pace, this move would take minutes. */
+    @Test
+    void aSmallMoveUnderABacklogLandsInSecondsIfACoreIsIdle() {
+        loop.leaveACoreIdle();
+        transfer(false);
+        overload(0.3);
+        serveMisses();
+        tickFor(8, 330 << 20);
+
+        assertThat(movedBytes).isBetween(330L << 20, 420L << 20);
+    }
+
     @Test
     void aFullLoopThatHasACoreToItselfDoesNotSlowTheCopy() {
         transfer(false);
