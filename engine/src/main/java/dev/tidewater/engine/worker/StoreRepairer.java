@@ -59,6 +59,7 @@ final class StoreRepairer {
         this.leftovers = shelf.leftovers();
         this.leftovers.addAll(leftovers);
         this.leftovers.forEach(shelf::hold);
+        this.leftovers.forEach(shelf.files()::markUnchecked);
     }
 
     void onLost(List<SstFile> missing, ScrubStatus scrub) {

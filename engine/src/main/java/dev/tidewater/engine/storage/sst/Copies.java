@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -25,6 +26,9 @@ final class Copies {
 
     /** The slices of one run neither overlap nor touch, and a list never changes once it is in the map. */
     private final Map<String, List<Slice>> localSlices = new ConcurrentHashMap<>();
+
+    /** The files of earlier terms, of which any part may be missing or damaged. A block that passes its checksum is as good as any. */
+    private final Set<String> unchecked = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong storeReads = new AtomicLong();
     private final AtomicLong damagedReads = new AtomicLong();
@@ -72,21 +76,32 @@ final class Copies {
         return Optional.empty();
     }
 
+    void markUnchecked(String name) {
+        unchecked.add(name);
+    }
+
+    boolean isUnchecked(String name) {
+        return unchecked.contains(name);
+    }
+
     void forget(String name) {
+        unchecked.remove(name);
         localSlices.remove(name);
     }
 
-    /** Empty if the layer is not local, or was until this read found the copy damaged. */
+    /** Empty if the disk is not known to have the layer and lacks these bytes, or if this read found the copy damaged. */
     <T> Optional<T> readLocal(SstView layer, Extent extent, Function<byte[], T> decoder) {
-        if (!isLocal(layer)) {
+        String name = layer.run().name();
+        boolean isExpected = isLocal(layer);
+        if (!isExpected && !isUnchecked(name)) {
             return Optional.empty();
         }
-        String name = layer.run().name();
         try {
             return Optional.of(decoder.apply(disk.read(name, extent.position(), extent.length())));
         } catch (IOException | MalformedException e) {
             // A copy that was forgotten and deleted under this read is not damage.
-            if (localSlices.remove(name) != null) {
+            if (isExpected && localSlices.remove(name) != null) {
+                unchecked.remove(name);
                 damagedReads.incrementAndGet();
                 LOG.warn("The local copy of run {} is damaged, so the store serves it: {}", name, e.toString());
             }

@@ -275,11 +275,22 @@ public final class SstFiles {
         return copies.isLocal(layer);
     }
 
-    /** Whether the disk has all that these layers hold of the keys with one hash. */
-    public boolean hasLocally(List<SstView> newestFirst, int hash) {
+    /** Says that an earlier term left a file of this name. Reads try it before the store, though any part may be missing. */
+    public void markUnchecked(String name) {
+        copies.markUnchecked(name);
+    }
+
+    public boolean isUnchecked(String name) {
+        return copies.isUnchecked(name);
+    }
+
+    /** Whether the disk has all that these layers hold of the keys with one hash, if its unchecked files are whole. */
+    public boolean mayHaveLocally(List<SstView> newestFirst, int hash) {
         // The oldest are the last to be copied.
         for (SstView layer : newestFirst.reversed()) {
-            if (layer.slice().contains(hash) && copies.localPartOf(layer, hash).isEmpty()) {
+            if (layer.slice().contains(hash)
+                    && copies.localPartOf(layer, hash).isEmpty()
+                    && !isUnchecked(layer.run().name())) {
                 return false;
             }
         }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class SstReader {
     private Extent lastExtent = new Extent(-1, 0);
     private List<Block> lastBlocks = List.of();
 
-    /** @param cachedOnly whether to throw {@link NotCached} rather than read */
+    /** @param cachedOnly whether to throw {@link NotCached} rather than read the store */
     SstReader(SstView layer, Copies copies, BlockCache cache, boolean cachedOnly) {
         this.layer = layer;
         this.copies = copies;
@@ -67,7 +68,7 @@ final class SstReader {
         Extent extent = SstFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
         return cached(place, () -> {
-            Root root = copies.read(layer, extent, this::decodeRoot);
+            Root root = read(extent, this::decodeRoot);
             cache.put(place, root, root.memoryBytes());
             return root;
         });
@@ -100,7 +101,7 @@ final class SstReader {
 
     Index uncachedIndex(Root root, int segment) throws IOException {
         Extent extent = root.indexOf(segment);
-        return copies.read(layer, extent, bytes -> {
+        return read(extent, bytes -> {
             Block block = BlockFormat.read(bytes, layer.run().id(), extent.position());
             return Index.decode(block, root.segments().position(segment), extent.position());
         });
@@ -135,10 +136,23 @@ final class SstReader {
     }
 
     private <T> T cached(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
-        return cachedOnly ? cache.peek(place).orElseThrow(NotCached::new) : cache.get(place, loader);
+        if (!cachedOnly) {
+            return cache.get(place, loader);
+        }
+        Optional<T> known = cache.peek(place);
+        return known.isPresent() ? known.get() : loader.load();
+    }
+
+    private <T> T read(Extent extent, Function<byte[], T> decoder) throws IOException {
+        return cachedOnly
+                ? copies.readLocal(layer, extent, decoder).orElseThrow(NotCached::new)
+                : copies.read(layer, extent, decoder);
     }
 
     private Batch fetch(BlockIndex directory, Parts batch) throws IOException {
+        if (cachedOnly) {
+            throw new NotCached();
+        }
         List<Block> blocks =
                 copies.readStored(layer.run(), extentOf(directory, batch), bytes -> split(bytes, directory, batch));
         for (int i = 0; i < blocks.size(); i++) {

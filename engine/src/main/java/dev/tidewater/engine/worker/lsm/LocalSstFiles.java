@@ -174,7 +174,7 @@ public final class LocalSstFiles {
 
     /** Whether the disk may have some part of a run, from this term or an earlier one. */
     public boolean mayHave(String name) {
-        return leftovers.contains(name) || disk.hasWritten(name);
+        return leftovers.contains(name) || files.isUnchecked(name) || disk.hasWritten(name);
     }
 
     /** Writes a piece of a run that is being copied here. It blocks. */

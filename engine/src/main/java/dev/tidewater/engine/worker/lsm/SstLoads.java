@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads pages from runs away from the loop. Local reads are so short that they cross between threads in batches. Only a
@@ -26,7 +27,12 @@ public final class SstLoads {
 
     private static final int MAX_LOADS_PER_BATCH = 64;
 
-    private record Load(List<SstView> layers, int hash, PageQuery query, Consumer<Result<List<Page>>> then) {}
+    private record Load(
+            List<SstView> layers,
+            int hash,
+            PageQuery query,
+            Consumer<Result<List<Page>>> then,
+            @Nullable Runnable elsewhere) {}
 
     private final Ports ports;
     private final SstFiles files;
@@ -39,8 +45,10 @@ public final class SstLoads {
         this.files = files;
     }
 
-    public void read(List<SstView> layers, PageQuery query, Consumer<Result<List<Page>>> then) {
-        Load load = new Load(layers, Keys.hash(query.key()), query, then);
+    /** @param elsewhere if given, it is run in place of a read of the store, and {@code then} is not */
+    public void read(
+            List<SstView> layers, PageQuery query, Consumer<Result<List<Page>>> then, @Nullable Runnable elsewhere) {
+        Load load = new Load(layers, Keys.hash(query.key()), query, then, elsewhere);
         gatheredReads += gathered.isEmpty() || !areNear(gathered.getLast(), load) ? 1 : 0;
         gathered.add(load);
         if (gatheredReads == BATCH || gathered.size() == MAX_LOADS_PER_BATCH) {
@@ -81,6 +89,8 @@ public final class SstLoads {
                 if (results instanceof Result.Ok<List<List<Page>>>(List<List<Page>> pages)
                         && !pages.get(i).isEmpty()) {
                     load.then().accept(Result.ok(pages.get(i)));
+                } else if (load.elsewhere() != null) {
+                    load.elsewhere().run();
                 } else {
                     readAnywhere(load);
                 }

@@ -102,8 +102,13 @@ final class LoadWindow {
      * idle core, the time that the loop lost went to the collector or to a hypervisor.
      */
     boolean isCrowded() {
+        return !loop.hasIdleCore() && hasLostTime();
+    }
+
+    /** Whether the loop often had work and did not run. */
+    boolean hasLostTime() {
         double runningShare = (double) (loop.cpuNanos() - cpuAtStartNanos) / nanos();
-        return !loop.hasIdleCore() && 1 - idleShare() - runningShare >= LOST_SHARE_WHEN_CROWDED;
+        return 1 - idleShare() - runningShare >= LOST_SHARE_WHEN_CROWDED;
     }
 
     /** Whether a backlog is paying for misses between workers, which a core that it cannot use itself could end. */

@@ -17,6 +17,7 @@ import dev.tidewater.engine.worker.cache.Prefetches;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.lsm.SstLoads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -280,7 +281,7 @@ public final class RangeState {
             }
             then.accept(pages);
         };
-        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash) && !hasLanded(hash);
+        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
         if (!local && cache.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
@@ -292,7 +293,18 @@ public final class RangeState {
             }
             RemoteMiss.Fallback fallback =
                     (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
-            firstTouch.fetch(new RemoteMiss(new Request.Touch(query, first), hash, fallback, loaded));
+            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, fallback, loaded);
+            if (mayHaveLocally(hash)) {
+                readRuns(
+                        query,
+                        first,
+                        () -> true,
+                        loaded,
+                        () -> load(query, hash, first, then),
+                        () -> firstTouch.fetch(miss));
+            } else {
+                firstTouch.fetch(miss);
+            }
         } else {
             readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, then));
         }
@@ -303,7 +315,7 @@ public final class RangeState {
         if (closed) {
             return;
         } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && loadsAwaitWorkingSet())) {
-            readRuns(query, first, isWanted, then, again);
+            readRuns(query, first, isWanted, then, again, null);
         } else {
             parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
         }
@@ -321,9 +333,9 @@ public final class RangeState {
         return restore.isScanning() || runs.isAboutToHaveWorkingSet();
     }
 
-    /** Keys land one after another as the files are copied, and each then stops costing its old owner anything. */
-    private boolean hasLanded(int hash) {
-        return lineage.isReadable() && facilities.shelf().files().hasLocally(lineage.readableLayers(), hash);
+    /** Keys land one after another as the files are copied, and a worker that is back may have had them all along. */
+    private boolean mayHaveLocally(int hash) {
+        return lineage.isReadable() && facilities.shelf().files().mayHaveLocally(lineage.readableLayers(), hash);
     }
 
     /** An old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
@@ -342,14 +354,24 @@ public final class RangeState {
                 : Optional.empty();
     }
 
-    /** @param first whether the cache had nothing of the key. If it had, it has the saved pages too. */
+    /**
+     * @param first whether the cache had nothing of the key. If it had, it has the saved pages too.
+     * @param elsewhere see {@link SstLoads#read}
+     */
     private void readRuns(
-            PageQuery query, boolean first, BooleanSupplier isWanted, Consumer<List<Page>> then, Runnable again) {
+            PageQuery query,
+            boolean first,
+            BooleanSupplier isWanted,
+            Consumer<List<Page>> then,
+            Runnable again,
+            @Nullable Runnable elsewhere) {
         List<SstView> layers = first ? lineage.readableLayers() : lineage.readableState();
         List<SstView> spilled = lineage.spilledRuns();
         spilled.forEach(layer -> facilities.shelf().hold(layer.run().name()));
-        facilities.runLoads().read(layers, query, result -> {
-            spilled.forEach(layer -> facilities.shelf().release(layer.run().name()));
+        Runnable release = () ->
+                spilled.forEach(layer -> facilities.shelf().release(layer.run().name()));
+        Consumer<Result<List<Page>>> onRead = result -> {
+            release.run();
             switch (result) {
                 case Result.Ok<List<Page>>(List<Page> pages) -> then.accept(pages);
                 case Result.Failed<List<Page>> _ when !isWanted.getAsBoolean() -> again.run();
@@ -358,6 +380,18 @@ public final class RangeState {
                     readBackoff.retry(failed.detail(), again);
                 }
             }
-        });
+        };
+        facilities
+                .runLoads()
+                .read(
+                        layers,
+                        query,
+                        onRead,
+                        elsewhere == null
+                                ? null
+                                : () -> {
+                                    release.run();
+                                    elsewhere.run();
+                                });
     }
 }

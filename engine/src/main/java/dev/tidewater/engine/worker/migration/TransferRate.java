@@ -53,6 +53,7 @@ final class TransferRate {
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private double idleShare = 1;
     private boolean isCrowded;
+    private boolean hasLostTime;
 
     TransferRate(Settings settings, MovePace pace, CommitDelay commits) {
         this.settings = settings;
@@ -76,7 +77,7 @@ final class TransferRate {
 
     /** Prefetches yield to events as the copy does, in a move or not. Each takes some 40 µs of a core. */
     int prefetchesPerSecond() {
-        double spareShare = isCrowded ? Math.max(0, idleShare - IDLE_SHARE_TO_HURRY) : 1;
+        double spareShare = hasLostTime ? Math.max(0, idleShare - IDLE_SHARE_TO_HURRY) : 1;
         return (int) (spareShare * MAX_PREFETCHES_PER_SECOND);
     }
 
@@ -84,6 +85,7 @@ final class TransferRate {
     void endWindow(LoadWindow window, boolean hasQueue) {
         idleShare = (idleShare + window.idleShare()) / 2;
         isCrowded = window.isCrowded();
+        hasLostTime = window.hasLostTime();
         trial.endWindow(window);
         boolean isAtRest = !pace.isMoving() && !hasQueue && window.bytesPerSecond() == 0;
         CommitDelay.Level delay = commits.endWindow(isAtRest || bytesPerSecond <= LEAST_BYTES_PER_SECOND);

@@ -124,14 +124,14 @@ class SstCopyTest implements Tasks, Network {
         SstCopy copy = copyOf(layers.getFirst(), 1);
         SstFiles files = facilities.shelf().files();
         copy.resume();
-        while (!files.hasLocally(layers, Keys.HASH_LIMIT / 4)) {
+        while (!files.mayHaveLocally(layers, Keys.HASH_LIMIT / 4)) {
             assertThat(loop.runNext()).isTrue();
         }
 
         int served = 0;
         for (int number = 0; number < 50_000; number++) {
             byte[] key = ByteBuffer.allocate(4).putInt(number).array();
-            if (files.hasLocally(layers, Keys.hash(key))) {
+            if (files.mayHaveLocally(layers, Keys.hash(key))) {
                 assertThat(files.read(layers, QUERY.withKey(key)).cells()).endsWith(key);
                 served++;
             }
