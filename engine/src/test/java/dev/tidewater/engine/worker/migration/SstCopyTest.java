@@ -27,6 +27,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
@@ -140,6 +141,31 @@ class SstCopyTest implements Tasks, Network {
         assertThat(served).isBetween(12_000, 40_000);
         assertThat(files.storeReads()).isZero();
         assertThat(lineage.isLocal()).isFalse();
+    }
+
+    @Test
+    void aFileOfAnEarlierTermServesWhatItHasBeforeItIsChecked() throws IOException {
+        SstFile run = runOfManyKeys();
+        finish(copyOf(new SstView(run, new Slice(0, Keys.HASH_LIMIT / 2)), 1));
+        List<SstView> layers = List.of(SstView.of(run));
+        SstFiles files = new SstFiles(disk, store, 1024, 1 << 20);
+        files.markUnchecked("run");
+
+        int lacking = 0;
+        for (int number = 0; number < 1_000; number++) {
+            byte[] key = ByteBuffer.allocate(4).putInt(number).array();
+            List<Page> nearby = files.load(layers, QUERY.withKey(key), true);
+            if (nearby.isEmpty()) {
+                assertThat(Keys.hash(key)).isGreaterThanOrEqualTo(Keys.HASH_LIMIT / 2);
+                lacking++;
+            } else {
+                assertThat(nearby.getFirst().cells()).containsSequence(key);
+            }
+        }
+
+        assertThat(lacking).isPositive();
+        assertThat(files.storeReads()).isZero();
+        assertThat(files.isLocal(layers.getFirst())).isFalse();
     }
 
     @Test
