@@ -21,6 +21,12 @@ public final class CacheBudget {
      */
     private static final long MAX_RUN_AHEAD_BYTES = 16 << 20;
 
+    /** A cache that has less than this part of its budget costs the collector little, so its keys are left open. */
+    private static final int FLATTEN_FROM_PART = 16;
+
+    /** More than the events of a step can open, and about a millisecond's work. */
+    private static final int KEYS_FLATTENED_PER_SWEEP = 2048;
+
     private final long budgetBytes;
     private final Deque<RangeCache> caches = new ArrayDeque<>();
     private long usedBytes;
@@ -67,7 +73,7 @@ public final class CacheBudget {
     public boolean isCrowdedByWrites() {
         long unflushedBytes = 0;
         for (RangeCache cache : caches) {
-            unflushedBytes += cache.unflushedBytes();
+            unflushedBytes += cache.evictor().unflushedBytes();
         }
         return unflushedBytes > budgetBytes / 2;
     }
@@ -77,8 +83,14 @@ public final class CacheBudget {
         return pressure() < 1.1;
     }
 
-    /** Evicts a little, if over budget. Must not run during a job's call. */
+    /** Flattens the keys that have been opened, and evicts a little if over budget. Must not run during a job's call. */
     public void sweep() {
+        if (usedBytes > budgetBytes / FLATTEN_FROM_PART) {
+            int flattened = 0;
+            for (RangeCache cache : caches) {
+                flattened += cache.evictor().flattenOpenKeys(KEYS_FLATTENED_PER_SWEEP - flattened);
+            }
+        }
         if (sweepsToSkip > 0 && pressure() < 1.5) {
             sweepsToSkip--;
             return;
@@ -91,7 +103,7 @@ public final class CacheBudget {
             boolean isWorthIt = pressure() > 2 || caches.getFirst().isWorthSweeping();
             passedOver = isWorthIt ? 0 : passedOver + 1;
             swept += isWorthIt ? STEPS_PER_VISIT : 0;
-            if (!isWorthIt || caches.getFirst().sweep(STEPS_PER_VISIT)) {
+            if (!isWorthIt || caches.getFirst().evictor().sweep(STEPS_PER_VISIT)) {
                 caches.addLast(caches.removeFirst());
                 roundsOverBudget += isWorthIt ? 1 : 0;
             }

@@ -1,14 +1,32 @@
 package dev.tidewater.engine.worker.cache;
 
+import java.util.Objects;
+import dev.tidewater.engine.worker.cache.CachedPage.Depth;
+import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What memory holds of one key. */
-public final class CachedKey extends RecentCells {
-    private static final int OVERHEAD_BYTES = 168;
+/**
+ * What memory holds of one key. Between its events a small key is <em>flat</em>: all its pages lie in {@linkplain FlatPages one array}. Asking
+ * for a page <em>opens</em> it, which makes objects of them until the {@link Evictor} flattens it again. To somebody who still has one of
+ * those objects, that is as if the page had been evicted.
+ */
+public final class CachedKey {
+    /** The object, the headers of its arrays, and its slots in the table. */
+    private static final int OVERHEAD_BYTES = 128;
 
     final byte[] key;
     final int hash;
+    private final CacheShare share;
+
+    /** Null unless it is open. */
+    private @Nullable RecentCells pages;
+
+    /** Out of date while it is open, and then kept only to be written over. So a key that changes makes no garbage that lives long. */
+    private byte @Nullable [] flat;
+
+    /** Whether it is among its share's open keys. */
+    boolean isListedAsOpen;
 
     /** The loads in flight, oldest first. Null if there is none. */
     @Nullable
@@ -37,7 +55,14 @@ public final class CachedKey extends RecentCells {
     /** Cleared by the clock that evicts. */
     boolean packedLately;
 
+    /** A key that is in no cache. */
     CachedKey(byte[] key, int hash) {
+        this(key, hash, CacheShare.NONE);
+        isListedAsOpen = true;
+    }
+
+    CachedKey(byte[] key, int hash, CacheShare share) {
+        this.share = share;
         this.key = key;
         this.hash = hash;
     }
@@ -57,7 +82,7 @@ public final class CachedKey extends RecentCells {
 
     /** Whether a glance shows that it has some state. If not, it may have some all the same. */
     public boolean plainlyHasState() {
-        CachedPage page = likelyPage();
+        CachedPage page = pageCount() == 0 ? null : pages().likelyPage();
         return held != null || (page != null && page.cells.length > 0);
     }
 
@@ -106,5 +131,153 @@ public final class CachedKey extends RecentCells {
 
     int footprint() {
         return OVERHEAD_BYTES + key.length;
+    }
+
+    void dropPacked() {
+        share.account(-Objects.requireNonNull(packed).length);
+        packed = null;
+    }
+
+    int pageCount() {
+        if (pages != null) {
+            return pages.pageCount();
+        }
+        return flat == null ? 0 : FlatPages.pageCount(flat);
+    }
+
+    /** Its pages, if it is flat and has any. */
+    byte @Nullable [] flat() {
+        return pages == null ? flat : null;
+    }
+
+    /** Opens it. */
+    RecentCells pages() {
+        if (pages == null) {
+            pages = flat == null ? new RecentCells(1) : FlatPages.open(flat, share.memory.editor.names);
+            share.account(pages.footprint());
+        }
+        if (!isListedAsOpen && isFew(pages)) {
+            isListedAsOpen = true;
+            share.onOpened(this);
+        }
+        return pages;
+    }
+
+    /** Something to read its pages from, for a pass over many keys that should leave them flat. */
+    CachedKey forReading() {
+        if (pages != null || flat == null) {
+            return this;
+        }
+        CachedKey copy = new CachedKey(key, hash);
+        copy.pages = FlatPages.open(flat, share.memory.editor.names);
+        return copy;
+    }
+
+    /** Whether it is open, and will need its pages again soon or has promised to keep some. */
+    boolean isInUse() {
+        return pages != null && isFew(pages) && (retained || loads != null || pages.hasPinnedPage());
+    }
+
+    /** Whether it is open, and larger than both this and the array that it has. */
+    boolean outgrows(int bytes) {
+        return pages != null && isFew(pages) && FlatPages.sizeOf(pages) > Math.max(bytes, lengthOf(flat));
+    }
+
+    /** Does nothing to the pages of a large key. None of them may be pinned. */
+    void flatten() {
+        if (pages == null) {
+            return;
+        }
+        int bytesBefore = lengthOf(flat);
+        if (pages.pageCount() == 0) {
+            pages = null;
+            flat = null;
+        } else if (isFew(pages) && writeFlat(pages)) {
+            bytesBefore += pages.footprint();
+            pages = null;
+        } else {
+            flat = null;
+        }
+        share.account(lengthOf(flat) - bytesBefore);
+    }
+
+    /** Gives a key that has no pages those of a flat one in an earlier epoch, and returns how many bytes that adds to memory. */
+    int takeFlat(CachedKey old, boolean moves) {
+        byte[] taken = Objects.requireNonNull(old.flat());
+        flat = moves ? taken : taken.clone();
+        old.flat = moves ? null : taken;
+        FlatPages.markAsLoaded(flat);
+        return flat.length;
+    }
+
+    /** Touches what the next event is likely to read, for {@link KeyTable#warm}. The result means nothing. */
+    int touchFront() {
+        if (pages != null) {
+            return key.length + pages.touchArray();
+        }
+        return key.length + (flat == null ? 0 : FlatPages.touchFront(flat));
+    }
+
+    /** The same for what that leads to. */
+    int touch(Depth depth) {
+        if (pages != null) {
+            return pages.touchLikely(depth);
+        }
+        return flat != null && depth == Depth.PAGE ? FlatPages.touchValues(flat) : 0;
+    }
+
+    @Nullable
+    CachedPage first() {
+        return pages().first();
+    }
+
+    @Nullable
+    CachedPage covering(byte[] name) {
+        return pages().covering(name);
+    }
+
+    @Nullable
+    CachedPage ceiling(byte[] name) {
+        return pages().ceiling(name);
+    }
+
+    @Nullable
+    CachedPage lower(byte[] name) {
+        return pages().lower(name);
+    }
+
+    @Nullable
+    CachedPage answering(PageQuery query) {
+        return pages().answering(query);
+    }
+
+    int add(CachedPage page) {
+        return pages().add(page);
+    }
+
+    int remove(CachedPage page) {
+        return pages().remove(page);
+    }
+
+    private boolean writeFlat(RecentCells open) {
+        open.locateAll(share.memory.editor.reader);
+        int size = FlatPages.sizeOf(open);
+        if (size > FlatPages.MAX_BYTES) {
+            return false;
+        }
+        if (flat == null || flat.length < size || flat.length > size + size / 3) {
+            // The slack lets a key grow by some cells before it needs another array.
+            flat = new byte[size + size / 16];
+        }
+        FlatPages.write(open, flat);
+        return true;
+    }
+
+    private static boolean isFew(SortedPages pages) {
+        return pages.pageCount() <= FlatPages.MAX_PAGES && !pages.hasManyPages();
+    }
+
+    private static int lengthOf(byte @Nullable [] array) {
+        return array == null ? 0 : array.length;
     }
 }

@@ -4,6 +4,9 @@ import dev.tidewater.engine.storage.cell.CellReader;
 
 /** Packs where a cell lies in its page into an int: the cell's start, its value's start and its value's length. */
 final class CellPlace {
+    /** Says that the page has no such cell. No value starts at a page's first byte. */
+    static final int ABSENT = 0;
+
     /** Only the last cell of a cached page can reach beyond what these hold. */
     private static final int START_BITS = 10;
 

@@ -76,6 +76,9 @@ final class FrozenCaches {
             key.packedLately = true;
             return key.packed.length;
         }
+        if (old.flat() != null) {
+            return key.takeFlat(old, moves);
+        }
         int growth = 0;
         for (CachedPage page = old.first(); page != null; page = old.ceiling(page.until)) {
             if (moves) {

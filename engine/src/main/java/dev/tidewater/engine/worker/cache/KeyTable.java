@@ -57,19 +57,14 @@ final class KeyTable {
         }
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            sum += key == null ? 0 : key.key.length + key.touchArray();
+            sum += key == null ? 0 : key.touchFront();
         }
         sum += touchPages(slots, count, Depth.PAGE);
         sum += touchPages(slots, count, Depth.FIRST_CELLS);
         sum += touchPages(slots, count, Depth.LIKELY_CELLS);
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            if (key != null && key.held != null) {
-                sum += key.held.touch();
-            } else if (key != null) {
-                CachedPage page = key.likelyPage();
-                sum += page == null ? 0 : page.cells.length;
-            }
+            sum += key == null || key.held == null ? 0 : key.held.touch();
         }
         touched = sum;
     }
@@ -78,7 +73,7 @@ final class KeyTable {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            sum += key == null ? 0 : key.touchLikely(depth);
+            sum += key == null ? 0 : key.touch(depth);
         }
         return sum;
     }

@@ -20,9 +20,9 @@ final class PageEditor {
     /** A piece that only one call reads is never rewritten, and is seldom searched. */
     private static final int UNCACHED_PAGE_BYTES = 8192;
 
-    private final CellReader reader = new CellReader();
+    final CellReader reader = new CellReader();
+    final SharedNames names = new SharedNames();
     private final CellWriter writer = new CellWriter();
-    private final SharedNames names = new SharedNames();
 
     /** Whether the reader stands on a cell that {@link #cut} has yet to take or pass over. */
     private boolean hasUncut;
@@ -97,13 +97,21 @@ final class PageEditor {
     }
 
     private static boolean overwriteRecent(CachedKey key, byte[] name, byte @Nullable [] value, long commit) {
-        int slot = key.slotOf(name);
-        CachedPage page = key.pageIn(slot);
-        if (page == null || value == null || value.length != CellPlace.valueLength(key.placeIn(slot))) {
+        if (value == null) {
             return false;
         }
-        System.arraycopy(value, 0, page.cells, CellPlace.valueStart(key.placeIn(slot)), value.length);
-        page.cursor = Math.min(page.cursor, CellPlace.start(key.placeIn(slot)));
+        byte[] flat = key.flat();
+        if (flat != null) {
+            return FlatPages.overwrite(flat, name, value, commit);
+        }
+        RecentCells recent = key.pages();
+        int slot = recent.slotOf(name);
+        CachedPage page = recent.pageIn(slot);
+        if (page == null || value.length != CellPlace.valueLength(recent.placeIn(slot))) {
+            return false;
+        }
+        System.arraycopy(value, 0, page.cells, CellPlace.valueStart(recent.placeIn(slot)), value.length);
+        page.cursor = Math.min(page.cursor, CellPlace.start(recent.placeIn(slot)));
         page.writtenIn = commit;
         page.usedLately = true;
         return true;
@@ -171,7 +179,7 @@ final class PageEditor {
      * @param found what the reader said when it sought the first
      */
     private int rewrite(CachedKey key, CachedPage page, WriteSet writes, int first, int end, boolean found) {
-        key.forgetCellsIn(page);
+        key.pages().forgetCellsIn(page);
         writer.beginWithPassed(reader, writes.name(first));
         boolean more = found;
         for (int i = first; i < end; i++) {

@@ -55,15 +55,15 @@ final class PageExport {
         boolean isBrief = wanted == WorkingSetPart.BRIEF && hasExcerpts(key);
         List<CachedPage> pages = new ArrayList<>(Math.min(key.pageCount(), MAX_CURSORS));
         long keyBytes = 0;
-        for (int i = 0; i < key.pageCount() && !key.hasManyPages(); i++) {
-            CachedPage page = Objects.requireNonNull(key.at(i));
+        for (int i = 0; i < key.pageCount() && !key.pages().hasManyPages(); i++) {
+            CachedPage page = Objects.requireNonNull(key.pages().at(i));
             if (!page.passed) {
                 pages.add(page);
                 keyBytes += page.cells.length - (page.walked ? page.cursor : 0) + OVERHEAD_BYTES;
             }
         }
-        CachedPage likely = key.likelyPage();
-        if (key.hasManyPages() && likely != null) {
+        CachedPage likely = key.pages().likelyPage();
+        if (key.pages().hasManyPages() && likely != null) {
             pages.add(likely);
             keyBytes = Long.MAX_VALUE;
         }
@@ -86,8 +86,8 @@ final class PageExport {
 
     /** Whether it has pages that end in the middle of a map or a list, with a gap after them. */
     private static boolean hasExcerpts(CachedKey key) {
-        for (int i = 0; i < key.pageCount() && !key.hasManyPages(); i++) {
-            CachedPage page = Objects.requireNonNull(key.at(i));
+        for (int i = 0; i < key.pageCount() && !key.pages().hasManyPages(); i++) {
+            CachedPage page = Objects.requireNonNull(key.pages().at(i));
             if (CellNames.areEntries(page.from, page.until) && key.covering(page.until) == null) {
                 return true;
             }

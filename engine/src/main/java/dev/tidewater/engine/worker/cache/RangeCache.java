@@ -8,7 +8,6 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
 public final class RangeCache {
-    private static final int EVICTED_WRITE_BITS = 1 << 20;
-
     /** Nothing is known of the size of loads until the first has come, and values can be megabytes. */
     private static final int MAX_LOADS_AT_FIRST = 32;
 
@@ -35,37 +32,19 @@ public final class RangeCache {
     private final ReadAhead readAhead = new ReadAhead();
     private final FrozenCaches frozenCaches = new FrozenCaches();
     private final BulkLoads bulkLoads;
-
-    /** By hash, the keys with writes that may no longer be in memory. A false positive costs only speed. */
-    private final BitSet evictedWrites = new BitSet();
+    private final CacheShare share;
+    private final Evictor evictor;
 
     private long usualLoadBytes;
-    private long snapshotThrough;
-    private long usedBytes;
     private long loadedBytes;
     private int loadsInFlight;
-
-    /** The clock's hand: a slot of the table, and a name among the pages of the key there. */
-    private int hand;
-
-    private byte[] handName = CellNames.FIRST;
-
-    /** What the hand found to be waiting for a snapshot in its last whole round, and so far in this one. */
-    private long unflushedBytes;
-
-    private long unflushedBytesPassed;
-    private boolean isHandKeyUnflushed;
-    private boolean closed;
-
-    private boolean sparesWrites;
-
-    /** In this round of the hand. */
-    private long sparedBytes;
 
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
         this.source = source;
         this.bulkLoads = new BulkLoads(memory);
+        this.share = new CacheShare(memory);
+        this.evictor = new Evictor(table, share);
         memory.register(this);
     }
 
@@ -77,7 +56,7 @@ public final class RangeCache {
         }
         if (key.packed != null) {
             inherit(key, new PackedKey(key.key, key.packed).unpack());
-            dropPacked(key);
+            key.dropPacked();
         }
         return key;
     }
@@ -105,7 +84,7 @@ public final class RangeCache {
         boolean isNew = load == null;
         if (load == null) {
             // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
-            load = new PageLoad(query, hasEvictedWrites(key.hash) ? snapshotThrough : 0);
+            load = new PageLoad(query, hasEvictedWrites(key.hash) ? evictor.snapshotThrough() : 0);
         }
         load.mustCache |= mustCache;
         load.waiters.add(then);
@@ -156,7 +135,7 @@ public final class RangeCache {
 
     /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
     public boolean hasEvictedWrites(int hash) {
-        return evictedWrites.get(hash % EVICTED_WRITE_BITS);
+        return evictor.hasEvictedWrites(hash);
     }
 
     /**
@@ -164,18 +143,18 @@ public final class RangeCache {
      * since the previous owner would then be out of date.
      */
     public void spareWrites(boolean spare) {
-        sparesWrites = spare;
+        evictor.spareWrites(spare);
     }
 
     /** Takes pages that the previous owner had in memory. */
     public void inherit(PackedKey inherited) {
         int hash = Keys.hash(inherited.key());
-        if (closed || hasEvictedWrites(hash)) {
+        if (isClosed() || hasEvictedWrites(hash)) {
             return;
         }
         CachedKey key = table.find(hash, inherited.key(), 0, inherited.key().length);
         if (key == null) {
-            key = new CachedKey(inherited.key(), hash);
+            key = new CachedKey(inherited.key(), hash, share);
             key.packed = inherited.pages();
             key.packedLately = true;
             table.add(key);
@@ -207,7 +186,7 @@ public final class RangeCache {
     /** Takes more of the pages that the previous owner had in memory, of a key whose brief has come. */
     public void inheritRest(PackedKey inherited) {
         CachedKey key = table.find(Keys.hash(inherited.key()), inherited.key(), 0, inherited.key().length);
-        if (key == null || closed || hasEvictedWrites(key.hash)) {
+        if (key == null || isClosed() || hasEvictedWrites(key.hash)) {
             return;
         }
         if (key.packed != null) {
@@ -220,10 +199,8 @@ public final class RangeCache {
 
     /** Says that loads will find the writes of all commits up to this one. */
     public void snapshotHolds(long commit) {
-        snapshotThrough = Math.max(snapshotThrough, commit);
+        evictor.snapshotHolds(commit);
         memory.onSnapshot();
-        unflushedBytes = 0;
-        unflushedBytesPassed = 0;
     }
 
     /** Whether the cache, or a load that has just ended, can answer the start of a query. */
@@ -287,7 +264,9 @@ public final class RangeCache {
             bytes += VISIT_BYTES;
             if (key != null && slice.contains(key.hash)) {
                 pages.clear();
-                memory.export.addWorkingSet(key, bytesByHash.applyAsInt(key.hash), part, pages);
+                if (key.pageCount() > 0) {
+                    memory.export.addWorkingSet(key.forReading(), bytesByHash.applyAsInt(key.hash), part, pages);
+                }
                 if (key.packed != null || !pages.isEmpty()) {
                     out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));
                     bytes += key.key.length + out.getLast().pages().length;
@@ -298,14 +277,13 @@ public final class RangeCache {
     }
 
     public void close() {
-        account(-usedBytes);
-        closed = true;
+        share.close();
         frozenCaches.clear();
         memory.unregister(this);
     }
 
     boolean isClosed() {
-        return closed;
+        return share.isClosed();
     }
 
     KeyTable table() {
@@ -319,7 +297,7 @@ public final class RangeCache {
     }
 
     private CachedKey add(byte[] bytes, int hash) {
-        CachedKey key = new CachedKey(bytes, hash);
+        CachedKey key = new CachedKey(bytes, hash, share);
         table.add(key);
         account(key.footprint());
         if (isTakingUp() && !hasEvictedWrites(hash)) {
@@ -328,49 +306,12 @@ public final class RangeCache {
         return key;
     }
 
-    long unflushedBytes() {
-        return unflushedBytes;
+    Evictor evictor() {
+        return evictor;
     }
 
-    /** Not while nearly all of it must stay: the hand would go round and round, on time that events need. */
     boolean isWorthSweeping() {
-        return usedBytes - unflushedBytes > unflushedBytes / 4;
-    }
-
-    /** Moves the clock's hand over some slots and pages, and returns whether it has gone all the way round. */
-    boolean sweep(int steps) {
-        for (int left = steps; left > 0; left--) {
-            CachedKey key = table.at(hand);
-            CachedPage page = key == null ? null : key.ceiling(handName);
-            if (key != null && page != null) {
-                handName = page.until;
-                if (page.writtenIn > snapshotThrough) {
-                    unflushedBytesPassed += page.footprint() + (isHandKeyUnflushed ? 0 : key.footprint());
-                    isHandKeyUnflushed = true;
-                }
-                account(evicts(key, page) ? -key.remove(page) : 0);
-                continue;
-            }
-            if (key != null && key.packed != null && !key.packedLately) {
-                dropPacked(key);
-            } else if (key != null) {
-                key.packedLately = false;
-            }
-            if (key != null && key.isUnused()) {
-                account(-key.footprint());
-                table.removeAt(hand);
-            }
-            handName = CellNames.FIRST;
-            isHandKeyUnflushed = false;
-            hand = (hand + 1) % table.capacity();
-            if (hand == 0) {
-                sparedBytes = 0;
-                unflushedBytes = unflushedBytesPassed;
-                unflushedBytesPassed = 0;
-                return true;
-            }
-        }
-        return false;
+        return evictor.isWorthSweeping();
     }
 
     private static @Nullable PageLoad loadToJoin(CachedKey key, PageQuery query) {
@@ -394,7 +335,7 @@ public final class RangeCache {
         loadsInFlight++;
         source.load(query, key.hash, firstTouch, pages -> {
             loadsInFlight--;
-            if (closed) {
+            if (isClosed()) {
                 return;
             }
             LoadedPages loaded = take(key, load, query, pages);
@@ -442,31 +383,7 @@ public final class RangeCache {
         }
     }
 
-    private void dropPacked(CachedKey key) {
-        account(-Objects.requireNonNull(key.packed).length);
-        key.packed = null;
-    }
-
-    private boolean evicts(CachedKey key, CachedPage page) {
-        if (page.usedLately || page.writtenIn > snapshotThrough || page.pins > 0) {
-            page.usedLately = false;
-            return false;
-        }
-        if (page.writtenIn == 0) {
-            return true;
-        }
-        if (sparesWrites && sparedBytes + page.footprint() < usedBytes / 4 && !hasEvictedWrites(key.hash)) {
-            sparedBytes += page.footprint();
-            return false;
-        }
-        key.dropBulk();
-        // Set even if the page must stay for now. Later loads then go to our own runs, and do not hold it back in turn.
-        evictedWrites.set(key.hash % EVICTED_WRITE_BITS);
-        return key.loads == null || page.writtenIn <= key.loads.getFirst().holdsThrough;
-    }
-
     private void account(long bytes) {
-        usedBytes += bytes;
-        memory.account(bytes);
+        share.account(bytes);
     }
 }

@@ -1,27 +1,31 @@
 package dev.tidewater.engine.worker.cache;
 
+import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.worker.cache.CachedPage.Depth;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers where a key's last value and its last two map entries were found, so that the usual event neither searches a page to
- * read them nor to overwrite them. Each of the three has a numbered slot.
+ * An open key's pages, and where its last value and the last two other cells that it read were found. The usual event then neither
+ * searches a page to read them nor to overwrite them. Each of the three has a numbered slot.
  *
- * <p>{@link CachedKey} extends this, and the slots are fields, because another object would cost each event a read from main memory.
+ * <p>The slots are fields, because another object would cost each event a read from main memory.
  */
-class RecentCells extends SortedPages {
+final class RecentCells extends SortedPages {
     static final int NONE = -1;
+    static final int SLOTS = 3;
 
     private static final int VALUE = 0;
-    private static final int NEWER_ENTRY = 1;
-    private static final int OLDER_ENTRY = 2;
+    private static final int NEWER = 1;
+    private static final int OLDER = 2;
 
+    /** Null while the slot is empty. */
     private byte @Nullable [] valueName;
+
     private byte @Nullable [] newerName;
     private byte @Nullable [] olderName;
 
-    /** Null while the slot is empty. */
+    /** Null while it is not known where the cell lies. */
     private @Nullable CachedPage valuePage;
 
     private @Nullable CachedPage newerPage;
@@ -33,55 +37,95 @@ class RecentCells extends SortedPages {
     private int newerPlace;
     private int olderPlace;
 
-    /** The slot that has a name, or {@link #NONE}. A value's name is always the same array. */
-    final int slotOf(byte[] name) {
-        if (name == valueName) {
-            return valuePage == null ? NONE : VALUE;
-        }
-        if (olderPage != null && Arrays.equals(name, olderName)) {
-            return OLDER_ENTRY;
-        }
-        return newerPage != null && Arrays.equals(name, newerName) ? NEWER_ENTRY : NONE;
+    RecentCells(int capacity) {
+        super(capacity);
+    }
+
+    /** The slot that says where a cell with this name lies, or {@link #NONE}. */
+    int slotOf(byte[] name) {
+        int slot = slotNamed(name);
+        return pageIn(slot) == null || placeIn(slot) == CellPlace.ABSENT ? NONE : slot;
+    }
+
+    byte @Nullable [] nameIn(int slot) {
+        return switch (slot) {
+            case VALUE -> valueName;
+            case NEWER -> newerName;
+            default -> olderName;
+        };
     }
 
     /** Null for {@link #NONE}. */
-    final @Nullable CachedPage pageIn(int slot) {
+    @Nullable
+    CachedPage pageIn(int slot) {
         return switch (slot) {
             case VALUE -> valuePage;
-            case NEWER_ENTRY -> newerPage;
-            case OLDER_ENTRY -> olderPage;
+            case NEWER -> newerPage;
+            case OLDER -> olderPage;
             default -> null;
         };
     }
 
-    final int placeIn(int slot) {
+    int placeIn(int slot) {
         return switch (slot) {
             case VALUE -> valuePlace;
-            case NEWER_ENTRY -> newerPlace;
+            case NEWER -> newerPlace;
             default -> olderPlace;
         };
     }
 
-    final void rememberValue(byte[] name, CachedPage page, int place) {
-        valueName = name;
-        valuePage = page;
-        valuePlace = place;
+    /** @param name must be short enough to be shared with other keys, so that comparing it does not wait for main memory */
+    void remember(byte[] name, boolean inMap, @Nullable CachedPage page, int place) {
+        int slot = slotNamed(name);
+        if (slot == NONE) {
+            slot = inMap ? NEWER : VALUE;
+            if (inMap || valueName != null) {
+                set(OLDER, newerName, newerPage, newerPlace);
+                set(NEWER, valueName, valuePage, valuePlace);
+            }
+        }
+        set(slot, name, page, place);
     }
 
-    /** @param name should be shared with other keys, so that comparing it does not wait for main memory */
-    final void rememberEntry(byte[] name, CachedPage page, int place) {
-        if (newerPage != null) {
-            olderName = newerName;
-            olderPage = newerPage;
-            olderPlace = newerPlace;
+    void set(int slot, byte @Nullable [] name, @Nullable CachedPage page, int place) {
+        switch (slot) {
+            case VALUE -> {
+                valueName = name;
+                valuePage = page;
+                valuePlace = place;
+            }
+            case NEWER -> {
+                newerName = name;
+                newerPage = page;
+                newerPlace = place;
+            }
+            default -> {
+                olderName = name;
+                olderPage = page;
+                olderPlace = place;
+            }
         }
-        newerName = name;
-        newerPage = page;
-        newerPlace = place;
+    }
+
+    /** Finds the cells that have moved, and empties the slots of those that it cannot place. */
+    void locateAll(CellReader reader) {
+        for (int slot = 0; slot < SLOTS; slot++) {
+            byte[] name = nameIn(slot);
+            if (name == null || pageIn(slot) != null) {
+                continue;
+            }
+            CachedPage page = covering(name);
+            boolean found = page != null && reader.reset(page.cells).seek(name) && reader.compareTo(name) == 0;
+            if (page == null || (found && !CellPlace.fits(reader))) {
+                set(slot, null, null, CellPlace.ABSENT);
+            } else {
+                set(slot, name, page, found ? CellPlace.of(reader) : CellPlace.ABSENT);
+            }
+        }
     }
 
     /** Must hear of every page whose cells move. */
-    final void forgetCellsIn(CachedPage page) {
+    void forgetCellsIn(CachedPage page) {
         if (page == valuePage) {
             valuePage = null;
         }
@@ -94,18 +138,19 @@ class RecentCells extends SortedPages {
     }
 
     @Override
-    final int remove(CachedPage page) {
+    int remove(CachedPage page) {
         forgetCellsIn(page);
         return super.remove(page);
     }
 
     /** The page that the next event is most likely to need. */
-    final @Nullable CachedPage likelyPage() {
-        return valuePage != null ? valuePage : first();
+    @Nullable
+    CachedPage likelyPage() {
+        return valuePage != null && valuePlace != CellPlace.ABSENT ? valuePage : first();
     }
 
     /** Touches what the next event is likely to read, for {@link KeyTable#warm}. The result means nothing. */
-    final int touchLikely(Depth depth) {
+    int touchLikely(Depth depth) {
         if (newerPage == null && olderPage == null) {
             return touchRecent(depth);
         }
@@ -114,11 +159,21 @@ class RecentCells extends SortedPages {
                 + touch(olderPage, olderPlace, depth);
     }
 
+    private int slotNamed(byte[] name) {
+        if (Arrays.equals(name, valueName)) {
+            return VALUE;
+        }
+        if (Arrays.equals(name, olderName)) {
+            return OLDER;
+        }
+        return Arrays.equals(name, newerName) ? NEWER : NONE;
+    }
+
     private static int touch(@Nullable CachedPage page, int place, Depth depth) {
         if (page == null) {
             return 0;
         }
-        return depth == Depth.LIKELY_CELLS
+        return depth == Depth.LIKELY_CELLS && place != CellPlace.ABSENT
                 ? page.cells[CellPlace.valueStart(place) - 1] + page.cells[CellPlace.end(place) - 1]
                 : page.touch(depth);
     }

@@ -26,11 +26,26 @@ final class SharedNames {
         if (name.length > LONGEST_SHARED_BYTES) {
             return name;
         }
-        int hash = Arrays.hashCode(name);
-        int slot = (hash ^ (hash >>> 12)) & (recent.length - 1);
+        int slot = slotOf(name, 0, name.length);
         if (!Arrays.equals(recent[slot], name)) {
             recent[slot] = name;
         }
         return recent[slot];
+    }
+
+    /** The same for a name that lies in a larger array. */
+    byte[] share(byte[] bytes, int start, int length) {
+        byte[] known = recent[slotOf(bytes, start, length)];
+        return Arrays.equals(known, 0, known.length, bytes, start, start + length)
+                ? known
+                : share(Arrays.copyOfRange(bytes, start, start + length));
+    }
+
+    private int slotOf(byte[] bytes, int start, int length) {
+        int hash = 0;
+        for (int i = start; i < start + length; i++) {
+            hash = 31 * hash + bytes[i];
+        }
+        return (hash ^ (hash >>> 12)) & (recent.length - 1);
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Pages that do not overlap, in the order of their names. Most keys have a few, which lie in an array. A key with many
  * has a tree, so that adding a page costs little however large the key is.
  *
- * <p>{@link CachedKey} extends this rather than holding one, which saves every event a read from main memory.
+ * <p>{@link RecentCells} extends this rather than holding one, which saves every event a read from main memory.
  */
 class SortedPages {
     private static final int MAX_ARRAY_PAGES = 64;
@@ -19,7 +19,7 @@ class SortedPages {
     /** The tree's node, and bounds that no other key shares. */
     private static final int TREE_BYTES_PER_PAGE = 96;
 
-    private CachedPage[] array = new CachedPage[1];
+    private CachedPage[] array;
     private @Nullable TreeMap<byte[], CachedPage> tree;
     private int count;
 
@@ -28,6 +28,10 @@ class SortedPages {
      * pages are tried first, since each step of a search waits for main memory. They are only guesses, so pages may move.
      */
     private int recentPlaces;
+
+    SortedPages(int capacity) {
+        array = new CachedPage[capacity];
+    }
 
     final int pageCount() {
         return count;
@@ -118,6 +122,30 @@ class SortedPages {
         }
         count++;
         return growth;
+    }
+
+    /** For a page that follows all the others, and for which the constructor made room. */
+    final void append(CachedPage page) {
+        array[count++] = page;
+    }
+
+    /** Not for a key that has many pages. */
+    final int footprint() {
+        int bytes = 0;
+        for (int i = 0; i < count; i++) {
+            bytes += array[i].footprint();
+        }
+        return bytes;
+    }
+
+    /** Not for a key that has many pages. */
+    final boolean hasPinnedPage() {
+        for (int i = 0; i < count; i++) {
+            if (array[i].pins > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns how many bytes that frees. */

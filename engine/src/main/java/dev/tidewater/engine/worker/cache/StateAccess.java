@@ -197,10 +197,31 @@ public final class StateAccess implements KeyState {
             stopIfPeeking();
             return key.held.read(codec);
         }
-        int slot = key.slotOf(name);
-        CachedPage known = key.pageIn(slot);
+        byte[] flat = key.flat();
+        // Only a page that is an object can be pinned.
+        int cell = flat == null || pins != null ? FlatPages.UNKNOWN : FlatPages.find(flat, name);
+        return flat != null && cell != FlatPages.UNKNOWN
+                ? readFlat(flat, cell, codec, inMap)
+                : readFromPages(name, codec, inMap);
+    }
+
+    private <T> @Nullable T readFlat(byte[] flat, int cell, Codec<T> codec, boolean inMap) {
+        FlatPages.use(flat, cell, inMap, callNumber);
+        stopIfPeeking();
+        if (FlatPages.isAbsent(flat, cell)) {
+            return null;
+        }
+        int length = FlatPages.valueLength(flat, cell);
+        bytesRead += length;
+        return decode(codec, flat, FlatPages.valueStart(flat, cell), length);
+    }
+
+    private <T> @Nullable T readFromPages(byte[] name, Codec<T> codec, boolean inMap) {
+        RecentCells recent = key.pages();
+        int slot = recent.slotOf(name);
+        CachedPage known = recent.pageIn(slot);
         if (known != null) {
-            return readAgain(name, codec, known, key.placeIn(slot), inMap);
+            return readAgain(name, codec, known, recent.placeIn(slot), inMap);
         }
         CachedPage cached = key.covering(name);
         // An earlier load says nothing of a value, which may have been held then and have been encoded since.
@@ -211,21 +232,23 @@ public final class StateAccess implements KeyState {
         while (page == null) {
             page = load(name, CellNames.after(name), 1, inMap);
         }
-        if (!seek(reader, page, name, inMap) || reader.compareTo(name) != 0) {
-            return null;
+        boolean found = seek(reader, page, name, inMap) && reader.compareTo(name) == 0;
+        if (!found || CellPlace.fits(reader)) {
+            remember(name, inMap, page == cached ? page : null, found ? CellPlace.of(reader) : CellPlace.ABSENT);
         }
-        if (page == cached && CellPlace.fits(reader)) {
-            remember(name, page, inMap);
+        if (!found) {
+            return null;
         }
         bytesRead += reader.valueLength();
         return decode(codec, page.cells, reader.valueStart(), reader.valueLength());
     }
 
-    private void remember(byte[] name, CachedPage page, boolean inMap) {
-        if (!inMap) {
-            key.rememberValue(name, page, CellPlace.of(reader));
-        } else if (SharedNames.unsharedBytes(name) == 0) {
-            key.rememberEntry(shared.entryNames.share(name), page, CellPlace.of(reader));
+    /** @param page null if it may not be the key's own */
+    private void remember(byte[] name, boolean inMap, @Nullable CachedPage page, int place) {
+        RecentCells recent = key.pages();
+        // Only a flat key gains by knowing that a cell is absent.
+        if (SharedNames.unsharedBytes(name) == 0 && !(place == CellPlace.ABSENT && recent.hasManyPages())) {
+            recent.remember(inMap ? shared.entryNames.share(name) : name, inMap, page, place);
         }
     }
 
@@ -394,7 +417,7 @@ public final class StateAccess implements KeyState {
 
     /** A key that has walked out of a page seldom goes back. Returns whether that is how it came here. */
     private boolean leavePageBefore(CachedPage page) {
-        CachedPage before = key.hasManyPages() ? null : key.lower(page.from);
+        CachedPage before = key.pages().hasManyPages() ? null : key.lower(page.from);
         if (before == null || before.lastCall == 0 || !Arrays.equals(before.until, page.from)) {
             return false;
         }

@@ -1,0 +1,50 @@
+package dev.tidewater.engine.worker.cache;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** One range's part of the {@link CacheBudget}: the memory that it uses, and those of its keys that are open and may be flattened. */
+final class CacheShare {
+    /** For a key that is in no cache. */
+    static final CacheShare NONE = new CacheShare(new CacheBudget(1));
+
+    static {
+        NONE.close();
+    }
+
+    final CacheBudget memory;
+    final Deque<CachedKey> openKeys = new ArrayDeque<>();
+    private long usedBytes;
+    private boolean closed;
+
+    CacheShare(CacheBudget memory) {
+        this.memory = memory;
+    }
+
+    long usedBytes() {
+        return usedBytes;
+    }
+
+    void account(long bytes) {
+        if (!closed) {
+            usedBytes += bytes;
+            memory.account(bytes);
+        }
+    }
+
+    void onOpened(CachedKey key) {
+        if (!closed) {
+            openKeys.add(key);
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        account(-usedBytes);
+        openKeys.clear();
+        closed = true;
+    }
+}
