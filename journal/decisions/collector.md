@@ -64,7 +64,7 @@ With the plain job, [the worst seconds of a move were G1's marking](two-cores-in
 | option | |
 | --- | --- |
 | Run the marking thread as `SCHED_IDLE` | Not built. A process without privileges cannot undo it, so on a machine that stays full, marking would never end. |
-| Fewer objects | Not built. It is a rewrite of the cache, and a shorter cycle would still come at the worst time. |
+| Fewer objects | [Built later](flat-keys.md). A shorter cycle would still come at the worst time. |
 | **A fixed threshold, and cycles that the worker asks for** | Chosen. G1's own threshold is 70% of the heap. `EarlyCollections` asks for a cycle once a fifth of the free heap has filled and the engine's thread has been mostly idle for three seconds. |
 
 A worker that is never calm gets only the fixed threshold, which leaves 600 MB for a cycle to finish in. We tried that with one worker confined to one core, 600,000 meters that do not fit its cache, and no idle time for five minutes.

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.cache;
 
-import java.util.Objects;
-import dev.tidewater.engine.worker.cache.CachedPage.Depth;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.cache.CachedPage.Depth;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -56,7 +56,8 @@ class FlatKeysTest {
 
     @Test
     void twoValuesAreBothReadWithoutOpeningTheKey() {
-        call(state -> List.of(VALUE, OTHER).forEach(spec -> state.state(spec).set(state.state(spec).orElse("x"))));
+        call(state -> List.of(VALUE, OTHER)
+                .forEach(spec -> state.state(spec).set(state.state(spec).orElse("x"))));
 
         call(state -> {
             assertThat(state.state(VALUE).get() + state.state(OTHER).get()).isEqualTo("xx");
