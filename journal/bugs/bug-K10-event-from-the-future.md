@@ -82,6 +82,7 @@ What is proved is that no reader can tell, if no range read the record while it 
 A job from a savepoint was let through without the broker's limit, although it has the longest backlog to read. It is refused like a new one (`ChangingInputIT.afterGrowthNothingWrongComesOutAndANewJobGoesOnWithTheState`).
 The limit does nothing about what the topic holds already. For that there is [the limit on a step](bug-A2-rejected-record-moves-watermark.md#a-limit-on-the-step), with which `aRecordFromTheFutureMakesNoEventLateInABacklog` passes.
 
-A partition's first record had no watermark to step from, and set it freely. It now only proposes one, and the first step counts from the earlier of the first two records
+A partition's first record had no watermark to step from, and set it freely. It now only proposes one, which the second record settles if the two are at most a step apart, and otherwise the third
 (`aRecordFromTheFutureThatIsItsPartitionsFirstMakesNoEventLateInABacklog`). The proposal is stored as a watermark below every real time, so no checkpoint, savepoint or export needed a new field.
-The price is that a second record which is very old leaves the watermark behind, until the steps have caught up.
+The first attempt always stepped from the earlier of the first two records. A review found that a second record of 1970 would then hold the watermark back for good
+(`anAncientRecordAmongAPartitionsFirstDoesNotKeepItsWatermarkBehind`).

@@ -27,6 +27,7 @@ public final class EventTime<V> {
     public static final long NO_TIMESTAMP = -1;
 
     private static final long MAX_MILLIS = 1L << 62;
+    private static final Duration MOST_ALLOWED_LATENESS = Duration.ofDays(36_500);
 
     private final @Nullable ToLongFunction<V> timestamp;
     private final Duration lateness;
@@ -35,6 +36,7 @@ public final class EventTime<V> {
     private final @Nullable String lateTopic;
     private final boolean allowsFutureTimes;
     private final @Nullable Duration maxStep;
+    private final Duration allowedLateness;
 
     private EventTime(
             @Nullable ToLongFunction<V> timestamp,
@@ -43,7 +45,8 @@ public final class EventTime<V> {
             @Nullable Duration idleTimeout,
             @Nullable String lateTopic,
             boolean allowsFutureTimes,
-            @Nullable Duration maxStep) {
+            @Nullable Duration maxStep,
+            Duration allowedLateness) {
         if (lateness.isNegative() || (idleTimeout != null && idleTimeout.isNegative())) {
             throw new IllegalArgumentException("lateness and the idle timeout must not be negative");
         }
@@ -62,6 +65,7 @@ public final class EventTime<V> {
         this.lateTopic = lateTopic;
         this.allowsFutureTimes = allowsFutureTimes;
         this.maxStep = maxStep;
+        this.allowedLateness = allowedLateness;
     }
 
     /**
@@ -69,12 +73,13 @@ public final class EventTime<V> {
      * record is bad and moves no watermark. So this is the place for a job's own checks of a time.
      */
     public static <V> EventTime<V> of(ToLongFunction<V> timestamp, Duration lateness) {
-        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null, null, false, null);
+        return new EventTime<>(
+                value -> inRange(timestamp.applyAsLong(value)), lateness, null, null, null, false, null, Duration.ZERO);
     }
 
     /** By the timestamps of the Kafka records. An event that was sent without one is a bad record. */
     public static <V> EventTime<V> ofRecords(Duration lateness) {
-        return new EventTime<>(null, lateness, null, null, null, false, null);
+        return new EventTime<>(null, lateness, null, null, null, false, null, Duration.ZERO);
     }
 
     // Lets windows close while a partition is quiet. Off by default, since the clock, and not the log alone, then
@@ -86,7 +91,8 @@ public final class EventTime<V> {
      * timers and those of all later stages. With it, old events that are sent after a pause are late.
      */
     public EventTime<V> idleAfter(Duration timeout) {
-        return new EventTime<>(timestamp, lateness, mostAhead, timeout, lateTopic, allowsFutureTimes, maxStep);
+        return new EventTime<>(
+                timestamp, lateness, mostAhead, timeout, lateTopic, allowsFutureTimes, maxStep, allowedLateness);
     }
 
     // Keeps late events from the function, and keeps them for a correction. Off by default, since it needs a topic,
@@ -94,7 +100,25 @@ public final class EventTime<V> {
     // measured. See journal/decisions/windows-and-joins.md.
     /** Sends late events to a topic unchanged, with the headers of a dead letter, and not to the function. */
     public EventTime<V> lateTo(String topic) {
-        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, topic, allowsFutureTimes, maxStep);
+        return new EventTime<>(
+                timestamp, lateness, mostAhead, idleTimeout, topic, allowsFutureTimes, maxStep, allowedLateness);
+    }
+
+    // Lets a late event correct a result. Off by default, since windows must then be kept for that long, and readers
+    // must
+    // take corrections. Turn it on when results are due sooner than the last events come. No gain was measured. See
+    // journal/decisions/corrections-and-erasure.md.
+    /**
+     * Lets an event that is up to this much behind the watermark go on to the operators, and not to the {@linkplain #lateTo late topic}.
+     * A window {@code withUpdates()} then corrects its result, and {@code joinAsOf} gives the event the row of its time.
+     */
+    public EventTime<V> allowingLateness(Duration limit) {
+        if (limit.isNegative() || limit.compareTo(MOST_ALLOWED_LATENESS) > 0) {
+            throw new IllegalArgumentException(
+                    "allowingLateness(...) needs from nothing to a hundred years, not " + limit);
+        }
+        return new EventTime<>(
+                timestamp, lateness, mostAhead, idleTimeout, lateTopic, allowsFutureTimes, maxStep, limit);
     }
 
     // Keeps events from a wrong clock out of the results. Off by default, since it would send every event of a job
@@ -105,7 +129,7 @@ public final class EventTime<V> {
      * Without this, the limit is {@link #USUALLY_AHEAD_AT_MOST}, and an event beyond it is still processed.
      */
     public EventTime<V> aheadAtMost(Duration limit) {
-        return new EventTime<>(timestamp, lateness, limit, idleTimeout, lateTopic, false, maxStep);
+        return new EventTime<>(timestamp, lateness, limit, idleTimeout, lateTopic, false, maxStep, allowedLateness);
     }
 
     // Keeps one wrong time from making the rest of a backlog late: 89 late events of 100 became none. Off by default,
@@ -115,10 +139,11 @@ public final class EventTime<V> {
      * Lets one record raise the watermark by at most this much, whatever its time is and whatever becomes of it. One wrong time
      * then takes at most a step from the lateness, so give a lateness of the input's disorder plus the step. After a gap in the
      * input, the watermark catches up by one step for each record. A partition has no watermark until its
-     * second record, and its first step counts from the earlier of the two.
+     * second record, or its third if the first two are over a step apart.
      */
     public EventTime<V> steppingAtMost(Duration step) {
-        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, lateTopic, allowsFutureTimes, step);
+        return new EventTime<>(
+                timestamp, lateness, mostAhead, idleTimeout, lateTopic, allowsFutureTimes, step, allowedLateness);
     }
 
     // Lets timers follow times that lie ahead. Off by default, since it turns off all three guards against a wrong
@@ -129,12 +154,12 @@ public final class EventTime<V> {
      * event from a clock that is years ahead then makes the rest of its partition late.
      */
     public EventTime<V> allowingFutureTimes() {
-        return new EventTime<>(timestamp, lateness, null, idleTimeout, lateTopic, true, maxStep);
+        return new EventTime<>(timestamp, lateness, null, idleTimeout, lateTopic, true, maxStep, allowedLateness);
     }
 
     /** The same lateness and late topic, by the timestamps of the Kafka records, whatever those are. */
     EventTime<V> forWarmUp() {
-        return new EventTime<>(null, lateness, null, null, lateTopic, true, null);
+        return new EventTime<>(null, lateness, null, null, lateTopic, true, null, allowedLateness);
     }
 
     /** Reads an event's time in milliseconds. If it is null, and for a tombstone, the time is the Kafka record's. */
@@ -170,6 +195,17 @@ public final class EventTime<V> {
     /** See {@link #steppingAtMost}. */
     public @Nullable Duration maxStep() {
         return maxStep;
+    }
+
+    /** See {@link #allowingLateness}. */
+    public Duration allowedLateness() {
+        return allowedLateness;
+    }
+
+    /** The watermark from which on an event of this time goes to the late topic. */
+    public long tooLateFrom(long millis) {
+        long allowedMillis = allowedLateness.toMillis();
+        return Math.min(millis, Long.MAX_VALUE - allowedMillis) + allowedMillis;
     }
 
     /** How far a Kafka record's timestamp may be ahead of the time of day, unless future times are allowed. */

@@ -233,6 +233,18 @@ class WrongTimesTest {
         assertThat(job.takeRejects("late")).as("one that is late indeed").hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void anAncientRecordAmongAPartitionsFirstDoesNotKeepItsWatermarkBehind(int place) {
+        JobHarness job = counting(BY_FIELD.steppingAtMost(Duration.ofSeconds(5)), _ -> true, Disruption.CRASH);
+
+        IntStream.range(0, 4).forEach(i -> in(job).send("ann", i == place ? 0 : NOW + i));
+        job.takeRejects("late");
+        in(job).send("bob", NOW - DAY);
+
+        assertThat(job.takeRejects("late")).hasSize(1);
+    }
+
     @Test
     void stepsGoOnFromWhereIdlenessHasLeftTheWatermark() {
         JobHarness job = counting(

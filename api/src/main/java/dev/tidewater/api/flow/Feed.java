@@ -3,6 +3,7 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.EventTime;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Records of one stage, under the key that they are to be grouped by, for any sink that is attached.
@@ -14,6 +15,15 @@ record Feed<K, V>(StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecord
         Function<Sink<K, R>, Sink<K, V>> step =
                 sink -> (key, value, context) -> sink.accept(key, function.apply(value), context);
         return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late.changingValues(), keepsKey);
+    }
+
+    Feed<K, V> filter(Predicate<V> keep) {
+        Function<Sink<K, V>, Sink<K, V>> step = sink -> (key, value, context) -> {
+            if (keep.test(value)) {
+                sink.accept(key, value, context);
+            }
+        };
+        return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late, keepsKey);
     }
 
     Feed<K, V> withLate() {

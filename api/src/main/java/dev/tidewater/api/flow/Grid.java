@@ -2,9 +2,10 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Timer;
 import java.math.BigInteger;
+import java.util.stream.LongStream;
 
 /** The arithmetic of {@link Windows.Fixed}, in milliseconds. */
-record Grid(long size, long slide, long offset) {
+record Grid(long size, long slide, long offset) implements Tiling {
     static Grid of(Windows.Fixed windows) {
         return new Grid(
                 windows.size().toMillis(),
@@ -35,8 +36,24 @@ record Grid(long size, long slide, long offset) {
         return millis - Math.floorMod(millis - offset, step);
     }
 
-    /** Part of a state's name, so that what was stored for one grid is never read as another's. */
-    String label() {
+    /** A window's number is its start. */
+    @Override
+    public LongStream windowsOf(long millis) {
+        return LongStream.iterate(firstStart(millis), start -> start <= millis, start -> start + slide);
+    }
+
+    @Override
+    public long startOf(long window) {
+        return window;
+    }
+
+    @Override
+    public long endOf(long window) {
+        return window + size;
+    }
+
+    @Override
+    public String label() {
         return size + "-" + slide + (offset == 0 ? "" : "-" + offset);
     }
 }

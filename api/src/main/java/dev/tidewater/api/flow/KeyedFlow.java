@@ -1,6 +1,8 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Output;
 import dev.tidewater.api.spi.TableLookup;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,10 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedFlow<K, V> {
     private final Route<K, V> route;
     private final boolean inTimeOrder;
+    private final Erasable.@Nullable Cause<K> erasure;
 
     KeyedFlow(Route<K, V> route, boolean inTimeOrder) {
+        this(route, inTimeOrder, null);
+    }
+
+    private KeyedFlow(Route<K, V> route, boolean inTimeOrder, Erasable.@Nullable Cause<K> erasure) {
         this.route = route;
         this.inTimeOrder = inTimeOrder;
+        this.erasure = erasure;
     }
 
     /** Runs a function with state and timers of its own. */
@@ -49,7 +57,21 @@ public final class KeyedFlow<K, V> {
      * a stored copy of each record, a timer for each timestamp, and the lateness in latency.
      */
     public KeyedFlow<K, V> inTimeOrder() {
-        return new KeyedFlow<>(route, true);
+        return new KeyedFlow<>(route, true, erasure);
+    }
+
+    /**
+     * Deletes all the state and timers that the next operator has for a key, when the key's row is deleted from a table. That happens at the
+     * tombstone's time: the key's earlier records count and its earlier windows close, and later records begin anew. So records
+     * wait for the watermark, as after {@link #inTimeOrder}. A function must declare its state.
+     *
+     * @param outputs each gets a tombstone for the key, behind the operator's last result for it
+     */
+    @SafeVarargs
+    @SuppressWarnings("varargs") // The array is only copied.
+    public final KeyedFlow<K, V> erasedBy(Table<K, ?> table, Output<K, ?>... outputs) {
+        requireNoErasure();
+        return new KeyedFlow<>(route, inTimeOrder, new Erasable.Cause<>(table, List.of(outputs)));
     }
 
     /**
@@ -57,6 +79,8 @@ public final class KeyedFlow<K, V> {
      * They meet in the operator's internal topic, so their own topics need not be partitioned alike.
      */
     public <W> KeyedFlow<K, Either<V, W>> connect(KeyedFlow<K, W> other) {
+        requireNoErasure();
+        other.requireNoErasure();
         return new KeyedFlow<>(route.union(other.route), inTimeOrder || other.inTimeOrder);
     }
 
@@ -83,6 +107,7 @@ public final class KeyedFlow<K, V> {
     }
 
     private Table<K, V> asTable(Table.Timing<V> timing) {
+        requireNoErasure();
         route.feeds().forEach(feed -> feed.stage().builder().readingTable());
         Route<K, Optional<V>> changes = route.map(Optional::of, Packing.optional(valueCodec()));
         return new Table<>(
@@ -101,6 +126,9 @@ public final class KeyedFlow<K, V> {
     public <T, R> Flow<K, R> join(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
         KeyedFlow<K, Optional<T>> changes = table.allChanges();
         KeyedFlow<K, Either<V, Optional<T>>> both = connect(changes);
+        if (both.inTimeOrder) {
+            table.needVersions(name);
+        }
         if (both.inTimeOrder && table.timing().isHidden()) {
             throw new IllegalArgumentException(
                     "operator " + name + " could not tell whether a late change is older than its row,"
@@ -119,20 +147,14 @@ public final class KeyedFlow<K, V> {
                 timeField,
                 ordersTombstones,
                 backdates,
+                both.inTimeOrder ? allowedLatenessMillis() : 0,
                 joiner,
                 results);
         Flow<K, R> joined = both.attach(claimed, operator, results, null);
-        if (both.inTimeOrder) {
-            table.needEveryChange();
-            changes.route.feeds().stream()
-                    .filter(rows -> rows.late().getHere())
-                    .forEach(rows -> rows.stage().builder().readingVersions());
-        } else {
+        if (!both.inTimeOrder) {
             joined.stage().lookUp(operator.asLookup(startAfter(changes.route)));
         }
-        joined.stage()
-                .joinsStreamFrom(
-                        route.feeds().stream().<StagePlan<?, ?>>map(Feed::stage).toList());
+        joined.stage().joinsStreamFrom(senders());
         return joined;
     }
 
@@ -166,6 +188,17 @@ public final class KeyedFlow<K, V> {
         return new KeyedFlow<>(route.withLate(), inTimeOrder);
     }
 
+    /** Has a new job take each row of these changes at its own time, in whatever order they are. */
+    void readVersions() {
+        route.feeds().stream()
+                .filter(rows -> rows.late().getHere())
+                .forEach(rows -> rows.stage().builder().readingVersions());
+    }
+
+    long allowedLatenessMillis() {
+        return route.allowedLatenessMillis();
+    }
+
     Codec<V> valueCodec() {
         return route.requireValueCodec();
     }
@@ -189,12 +222,43 @@ public final class KeyedFlow<K, V> {
 
     private <R> Flow<K, R> attach(
             Name name, Operator<K, V> operator, Branches<K, R> results, @Nullable Codec<R> resultCodec) {
-        StagePlan<K, ?> stage =
-                route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
+        StagePlan<K, ?> stage = erasure != null
+                ? leadToErasable(name, operator, erasure)
+                : route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
         return new Flow<>(
                 new Place<>(route.pipeline(), stage, route.keyCodec(), false, false),
                 results,
                 LateRecords.none(),
                 resultCodec);
+    }
+
+    private StagePlan<K, ?> leadToErasable(Name name, Operator<K, V> operator, Erasable.Cause<K> cause) {
+        if (inTimeOrder && allowedLatenessMillis() > 0) {
+            throw Route.refusingLateRecords(name.text());
+        }
+        cause.table().needVersions(name.text());
+        Route<K, Either<V, Boolean>> both =
+                route.union(deletionsOf(cause.table().allChanges()));
+        Erasable<K, V> erasable =
+                new Erasable<>(name, operator, valueCodec(), cause.outputs(), allowedLatenessMillis());
+        StagePlan<K, ?> stage = both.leadTo(name, new TimeOrder<>(name, both.requireValueCodec(), erasable));
+        cause.outputs().forEach(stage.builder()::writing);
+        stage.joinsStreamFrom(senders());
+        return stage;
+    }
+
+    private static <K, T> Route<K, Boolean> deletionsOf(KeyedFlow<K, Optional<T>> changes) {
+        return changes.route.filter(Optional::isEmpty).map(deletion -> true, Codecs.BOOLEAN);
+    }
+
+    private List<StagePlan<?, ?>> senders() {
+        return route.feeds().stream().<StagePlan<?, ?>>map(Feed::stage).toList();
+    }
+
+    private void requireNoErasure() {
+        if (erasure != null) {
+            throw new IllegalArgumentException(
+                    "erasedBy(...) must be followed by process, reduce, aggregate or a window; a join deletes a row by itself");
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.util.List;
@@ -22,8 +23,13 @@ interface Operator<K, V> extends Sink<K, V> {
 
     List<StateSpec> states();
 
-    /** Is told the names of all the states that operators keep in its stage. */
-    default void standBeside(Set<String> operatorsStates) {}
+    /** Whether it is right to give it the late records that a source allows. Only an operator that needs event time is asked. */
+    default boolean takesLateRecords() {
+        return false;
+    }
+
+    /** Is told the names of all the states that operators keep in its stage, and what else that stage has. */
+    default void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {}
 
     /** See {@link dev.tidewater.api.TimerFunction#successorOf}. */
     default Optional<Timer> successorOf(Timer skipped) {

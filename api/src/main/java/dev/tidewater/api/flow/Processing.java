@@ -1,22 +1,12 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
-import dev.tidewater.api.InputRecord;
-import dev.tidewater.api.ListSpec;
-import dev.tidewater.api.ListState;
-import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.MapState;
-import dev.tidewater.api.Output;
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.Service;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
-import dev.tidewater.api.ValueSpec;
-import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.GuardedTimers;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +32,7 @@ final class Processing<K, V, R> implements Operator<K, V> {
     }
 
     @Override
-    public void standBeside(Set<String> operatorsStates) {
+    public void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {
         othersStates = operatorsStates;
     }
 
@@ -117,68 +107,21 @@ final class Processing<K, V, R> implements Operator<K, V> {
     }
 
     /** A function need not declare its state, so only its calls can show that it uses an operator's. */
-    private final class OwnStateOnly implements Context {
-        private final Context plain;
-
+    private final class OwnStateOnly extends ForwardingContext {
         OwnStateOnly(Context plain) {
-            this.plain = plain;
+            super(plain);
         }
 
         @Override
-        public <T> ValueState<T> state(ValueSpec<T> spec) {
-            return plain.state(own(spec));
-        }
-
-        @Override
-        public <MK, MV> MapState<MK, MV> state(MapSpec<MK, MV> spec) {
-            return plain.state(own(spec));
-        }
-
-        @Override
-        public <T> ListState<T> state(ListSpec<T> spec) {
-            return plain.state(own(spec));
-        }
-
-        @Override
-        public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
-            plain.emit(output, key, value);
-        }
-
-        @Override
-        public <OK, OV> void emit(Output<OK, OV> output, OutputRecord<OK, OV> record) {
-            plain.emit(output, record);
-        }
-
-        @Override
-        public Optional<InputRecord> inputRecord() {
-            return plain.inputRecord();
-        }
-
-        @Override
-        public long timestampMillis() {
-            return plain.timestampMillis();
-        }
-
-        @Override
-        public long bytesSoFar() {
-            return plain.bytesSoFar();
+        void check(StateSpec spec) {
+            if (othersStates.contains(spec.name())) {
+                throw sharing(name, spec.name());
+            }
         }
 
         @Override
         public Timers timers() {
             return new GuardedTimers(plain.timers(), Name.TAG_START);
-        }
-
-        @Override
-        public <Q, A> A call(Service<Q, A> service, Q request) {
-            return plain.call(service, request);
-        }
-
-        private <S extends StateSpec> S own(S spec) {
-            if (othersStates.contains(spec.name())) {
-                throw sharing(name, spec.name());
-            }
-            return spec;
         }
     }
 }

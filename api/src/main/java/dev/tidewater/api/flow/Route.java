@@ -8,6 +8,7 @@ import dev.tidewater.api.Partitioner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,24 @@ record Route<K, V>(
     <R> Route<K, R> map(Function<V, R> function, Codec<R> codec) {
         return new Route<>(
                 pipeline, feeds.stream().map(feed -> feed.map(function)).toList(), home, keyCodec, codec);
+    }
+
+    Route<K, V> filter(Predicate<V> keep) {
+        return new Route<>(
+                pipeline, feeds.stream().map(feed -> feed.filter(keep)).toList(), home, keyCodec, valueCodec);
+    }
+
+    long allowedLatenessMillis() {
+        return feeds.stream()
+                .mapToLong(feed -> feed.stage().allowedLatenessMillis())
+                .max()
+                .orElse(0);
+    }
+
+    static IllegalArgumentException refusingLateRecords(String operator) {
+        return new IllegalArgumentException(
+                "operator " + operator + " could not take the late records that its source lets"
+                        + " through with allowingLateness(...). Of the operators in event time, only joinAsOf and windows withUpdates() can");
     }
 
     Route<K, V> withLate() {
@@ -70,7 +89,12 @@ record Route<K, V>(
 
     /** Connects an operator, and returns the stage that it is in. */
     StagePlan<K, ?> leadTo(Name name, Operator<K, V> operator) {
-        Sink<K, V> entry = operator.needs().contains(Operator.Needs.EVENT_TIME) ? onTime(name, operator) : operator;
+        boolean isTimed = operator.needs().contains(Operator.Needs.EVENT_TIME);
+        long latenessMillis = allowedLatenessMillis();
+        if (isTimed && latenessMillis > 0 && !operator.takesLateRecords()) {
+            throw refusingLateRecords(name.text());
+        }
+        Sink<K, V> entry = isTimed ? onTime(name, latenessMillis, operator) : operator;
         StagePlan<K, ?> stage = home == null ? hopTo(name, entry) : home;
         stage.add(name, operator);
         if (home != null) {
@@ -98,13 +122,13 @@ record Route<K, V>(
     }
 
     /** Sources send late events elsewhere. Only a timer that is set in the past, or a remedy that repeats results, can still make one. */
-    private static <K, V> Sink<K, V> onTime(Name name, Sink<K, V> operator) {
+    private static <K, V> Sink<K, V> onTime(Name name, long latenessMillis, Sink<K, V> operator) {
         return (key, value, context) -> {
             long millis = context.timestampMillis();
             if (Math.abs(millis / Spans.MOST_TIMESTAMP) > 0) {
                 throw new BadRecordException("the timestamp " + millis + " is out of range for operator " + name);
             }
-            if (context.timers().isLate(millis)) {
+            if (context.timers().isLate(millis + latenessMillis)) {
                 throw new BadRecordException("a record for the time " + millis + " is late at operator " + name
                         + "; either an operator's remedy has repeated it, and a skip with --all-late passes all such records,"
                         + " or an earlier function has emitted it from a timer that was set in the past");

@@ -2,6 +2,7 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
@@ -74,6 +75,17 @@ final class StagePlan<K, V> {
         builder.needingWholeBacklog();
     }
 
+    /** How far behind the watermark the records of this stage may be. */
+    long allowedLatenessMillis() {
+        EventTime<?> time = settings().eventTime();
+        return time != null
+                ? time.allowedLateness().toMillis()
+                : senders.stream()
+                        .mapToLong(StagePlan::allowedLatenessMillis)
+                        .max()
+                        .orElse(0);
+    }
+
     /** How many internal topics lie on the longest way here. */
     int depth() {
         return senders.stream().mapToInt(sender -> sender.depth() + 1).max().orElse(0);
@@ -134,7 +146,7 @@ final class StagePlan<K, V> {
             builder.acceptingCompaction();
         }
         operators.forEach(placed -> declareStatesOf(placed.operator()));
-        operators.forEach(placed -> placed.operator().standBeside(Set.copyOf(operatorsStates)));
+        operators.forEach(placed -> placed.operator().standBeside(Set.copyOf(operatorsStates), settings()));
         Optional<Placed<K>> timed = first(Operator.Needs.EVENT_TIME);
         timed.map(Placed::name).ifPresent(this::requireEventTime);
         timed.map(Placed::name).ifPresent(this::requireNoTimerIsDropped);

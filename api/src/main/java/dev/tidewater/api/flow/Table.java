@@ -39,6 +39,17 @@ public final class Table<K, V> {
         return allChanges;
     }
 
+    /** Says that an operator takes each change at its own time. */
+    void needVersions(String operator) {
+        if (allChanges.allowedLatenessMillis() > 0) {
+            throw new IllegalArgumentException(
+                    "the table of operator " + operator
+                            + " has a source with allowingLateness(...); leave that out, since a table's late changes count without it");
+        }
+        needEveryChange();
+        allChanges.readVersions();
+    }
+
     Timing<V> timing() {
         return timing;
     }

@@ -7,10 +7,12 @@ import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.TableLookup;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,12 +37,16 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     /** The changes that are held back, and whether each is a deletion. It is kept only for a table with a time field and tombstones. */
     private final MapSpec<Position, Boolean> heldChanges;
 
+    /** Null unless the join is as of event time, and its stream may be late. */
+    private final @Nullable EarlierRows<T> earlier;
+
     private final BiFunction<V, Optional<T>, R> joiner;
     private final Sink<K, R> next;
 
     /**
      * @param timeField reads a row's time, if that is one of its fields and the join is as of event time
      * @param backdates whether a late change counts for all the records that are still held, which depends on timing
+     * @param latenessMillis how late a record may be, if the join is as of event time; or else 0
      */
     TableJoin(
             Name name,
@@ -49,6 +55,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             @Nullable ToLongFunction<T> timeField,
             boolean ordersTombstones,
             boolean backdates,
+            long latenessMillis,
             BiFunction<V, Optional<T>, R> joiner,
             Sink<K, R> next) {
         this.row = new ValueSpec<>(name.state("row"), rowCodec);
@@ -57,6 +64,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         this.ordersTombstones = ordersTombstones;
         this.backdates = backdates;
         this.heldChanges = new MapSpec<>(name.state("held-changes"), Position.CODEC, Codecs.BOOLEAN);
+        this.earlier = latenessMillis == 0 ? null : new EarlierRows<>(name, rowCodec, latenessMillis);
         this.joiner = joiner;
         this.next = next;
     }
@@ -89,7 +97,23 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
     @Override
     public List<StateSpec> states() {
-        return ordersTombstones ? List.of(row, heldChanges) : List.of(row);
+        List<StateSpec> states = new ArrayList<>(ordersTombstones ? List.of(row, heldChanges) : List.of(row));
+        if (earlier != null) {
+            states.add(earlier.spec());
+        }
+        return states;
+    }
+
+    @Override
+    public boolean takesLateRecords() {
+        return earlier != null;
+    }
+
+    @Override
+    public void onTimer(K key, Timer timer, Context context) {
+        if (earlier != null) {
+            earlier.onTimer(timer, context);
+        }
     }
 
     @Override
@@ -106,6 +130,9 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             if (ordersTombstones) {
                 context.state(heldChanges).removeRange(null, Position.firstOf(context.timestampMillis() + 1));
             }
+            if (earlier != null) {
+                earlier.onReplaced(state.orElse(Optional.empty()), context);
+            }
             if (change.value().isEmpty()) {
                 state.clear();
             } else if (!isOlderThanRow(change.value().get(), state)) {
@@ -115,7 +142,15 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     }
 
     @Override
-    public void hold(Either<V, Optional<T>> either, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
+    public void hold(
+            K key, Either<V, Optional<T>> either, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
+        if (earlier != null
+                && either instanceof Either.Left<V, Optional<T>> record
+                && context.timers().isLate(context.timestampMillis())) {
+            Optional<T> present = context.state(row).orElse(Optional.empty());
+            next.accept(key, joiner.apply(record.value(), earlier.find(present, context)), context);
+            return;
+        }
         long millis = effectiveMillis(either, context);
         if (!ordersTombstones || !(either instanceof Either.Right<V, Optional<T>> change)) {
             order.hold(either, millis, context);

@@ -6,6 +6,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.io.ByteArrayOutputStream;
@@ -34,7 +35,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         byte[] rankOf(V value);
 
         /** Has a record held back as it arrives, and may rearrange the others. */
-        default void hold(V value, TimeOrder<K, V> order, Context context) {
+        default void hold(K key, V value, TimeOrder<K, V> order, Context context) {
             order.hold(value, context);
         }
 
@@ -105,8 +106,14 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
-    public void standBeside(Set<String> operatorsStates) {
-        operator.standBeside(operatorsStates);
+    public void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {
+        operator.standBeside(operatorsStates, stage);
+    }
+
+    /** Its place in the order is gone, so only an operator that arranges its records can take a late one. */
+    @Override
+    public boolean takesLateRecords() {
+        return operator instanceof Arranging<K, V> && operator.takesLateRecords();
     }
 
     @Override
@@ -122,7 +129,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     @Override
     public void accept(K key, V value, Context context) {
         if (operator instanceof Arranging<K, V> arranging) {
-            arranging.hold(value, this, context);
+            arranging.hold(key, value, this, context);
         } else {
             hold(value, context);
         }

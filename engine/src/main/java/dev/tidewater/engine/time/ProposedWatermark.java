@@ -1,35 +1,43 @@
 package dev.tidewater.engine.time;
 
 /**
- * What a partition's first record makes of the watermark when steps are limited. There is nothing yet to measure its step from, so it
- * only proposes a watermark, and the second record settles that.
+ * What a partition's first records make of the watermark when steps are limited. There is nothing yet to measure a step from, so the
+ * first only proposes a watermark. The second settles it, if the two are at most a step apart. If not, either may be wrong: the later of
+ * them is proposed once more, and the first step counts from the earlier of that and the third.
  *
  * <p>A proposal is kept in the watermark itself, as a value below every time that an event can have. So no event is late and no timer
  * is due by it, and checkpoints, moves and savepoints carry it like any watermark. Its values are stored, and must not change.
  */
 public final class ProposedWatermark {
     /** Times beyond this, either way, are millions of years off. */
-    private static final long MOST_MILLIS = 1L << 59;
+    private static final long MOST_MILLIS = 1L << 58;
 
-    private static final long ZERO = WatermarkRule.NONE + 2 * MOST_MILLIS;
+    /** These are added to the time that is proposed. A watermark only rises, so each second proposal is above each first. */
+    private static final long FIRST = WatermarkRule.NONE + 4 * MOST_MILLIS;
+
+    private static final long SECOND = WatermarkRule.NONE + 8 * MOST_MILLIS;
 
     private ProposedWatermark() {}
 
     /** The watermark as jobs, later stages and operators see it. */
     public static long orNone(long watermark) {
-        return isProposed(watermark) ? WatermarkRule.NONE : watermark;
+        return watermark <= SECOND + MOST_MILLIS ? WatermarkRule.NONE : watermark;
     }
 
     /** The watermark after a record that calls for a time, if no record may move it by more than a step. */
     static long afterStep(long before, long millis, long stepMillis) {
-        if (before == WatermarkRule.NONE) {
-            return ZERO + Math.clamp(millis, -MOST_MILLIS, MOST_MILLIS);
-        }
-        if (!isProposed(before)) {
+        if (orNone(before) != WatermarkRule.NONE) {
             return stepped(before, millis, stepMillis);
         }
-        long proposed = before - ZERO;
-        return stepped(Math.min(proposed, millis), Math.max(proposed, millis), stepMillis);
+        long own = Math.clamp(millis, -MOST_MILLIS, MOST_MILLIS);
+        if (before == WatermarkRule.NONE) {
+            return FIRST + own;
+        }
+        boolean isSecond = before <= FIRST + MOST_MILLIS;
+        long proposed = before - (isSecond ? FIRST : SECOND);
+        long earlier = Math.min(proposed, own);
+        long later = Math.max(proposed, own);
+        return isSecond && isBeyondAStep(earlier, later, stepMillis) ? SECOND + later : stepped(earlier, later, stepMillis);
     }
 
     static boolean isBeyondAStep(long from, long to, long stepMillis) {
@@ -38,9 +46,5 @@ public final class ProposedWatermark {
 
     private static long stepped(long from, long to, long stepMillis) {
         return isBeyondAStep(from, to, stepMillis) ? from + stepMillis : to;
-    }
-
-    private static boolean isProposed(long watermark) {
-        return watermark >= ZERO - MOST_MILLIS && watermark <= ZERO + MOST_MILLIS;
     }
 }

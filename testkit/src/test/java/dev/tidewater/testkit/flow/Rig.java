@@ -54,9 +54,14 @@ final class Rig {
     }
 
     static Stage.Builder<String, String> topic(String name) {
+        return topic(name, 0);
+    }
+
+    static Stage.Builder<String, String> topic(String name, long allowedLatenessMillis) {
         return Job.reading(name, Codecs.STRING, Codecs.STRING)
-                .eventTime(
-                        EventTime.<String>ofRecords(Duration.ofMillis(LATENESS)).lateTo("late"));
+                .eventTime(EventTime.<String>ofRecords(Duration.ofMillis(LATENESS))
+                        .allowingLateness(Duration.ofMillis(allowedLatenessMillis))
+                        .lateTo("late"));
     }
 
     static KeyedFlow<String, String> byLetter(Flow<String, String> flow) {

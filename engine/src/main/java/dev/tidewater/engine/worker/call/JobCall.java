@@ -512,7 +512,8 @@ public final class JobCall<K, V> implements Context {
     private boolean callFunction(Records batch) throws Exception {
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
-        if (stage.lateTopic() != null && watermark.hasReached(timestampMillis)) {
+        EventTime<V> time = stage.eventTime();
+        if (time != null && time.lateTopic() != null && watermark.hasReached(time.tooLateFrom(timestampMillis))) {
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
                     // The last function may have changed them.

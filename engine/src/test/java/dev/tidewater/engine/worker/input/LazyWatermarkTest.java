@@ -32,6 +32,9 @@ class LazyWatermarkTest {
     /** Is added to what a first record proposes. */
     private static final long PROPOSED = NONE + (1L << 60);
 
+    private static final long PROPOSED_AGAIN = NONE + (1L << 61);
+    private static final long RECORDS_SPAN = 1L << 50;
+
     private static final Range RANGE = new Range(0, new Slice(0, 1));
     private static final int RECORDS = 400;
 
@@ -181,9 +184,12 @@ class LazyWatermarkTest {
                 long step = time.maxStep().toMillis();
                 if (before[i] == NONE) {
                     next += PROPOSED;
-                } else if (before[i] < PROPOSED / 2) {
+                } else if (before[i] < PROPOSED + RECORDS_SPAN) {
                     long first = before[i] - PROPOSED;
-                    next = Math.min(Math.max(first, next), Math.min(first, next) + step);
+                    next = Math.max(first, next) + (Math.abs(first - next) > step ? PROPOSED_AGAIN : 0);
+                } else if (before[i] < PROPOSED_AGAIN + RECORDS_SPAN) {
+                    long later = before[i] - PROPOSED_AGAIN;
+                    next = Math.min(Math.max(later, next), Math.min(later, next) + step);
                 } else {
                     next = Math.min(next, before[i] + step);
                 }

@@ -1,0 +1,190 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Timers;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.StoredExpiry;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Stands around an operator, and deletes all its state and timers for a key. The records are on the left, and the orders to erase on the
+ * right. It is behind a {@link TimeOrder}, so an erasure comes between the same two records however far behind either side is.
+ */
+final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>> {
+    /**
+     * What erases the keys of a flow.
+     *
+     * @param outputs each gets a tombstone for an erased key
+     */
+    record Cause<K>(Table<K, ?> table, List<Output<K, ?>> outputs) {}
+
+    private final Name name;
+    private final Operator<K, V> operator;
+    private final Codec<V> codec;
+    private final List<Output<K, ?>> outputs;
+    private final long latenessMillis;
+    private final MapSpec<Timer, Boolean> notedTimers;
+
+    /** The time of the last erasure, for as long as a late record from before it can come. */
+    private final ValueSpec<Long> erasedAt;
+
+    private final String forgetTag;
+    private List<StateSpec> erased = List.of();
+    private Set<String> usable = Set.of();
+
+    Erasable(Name name, Operator<K, V> operator, Codec<V> codec, List<Output<K, ?>> outputs, long latenessMillis) {
+        this.name = name;
+        this.operator = operator;
+        this.codec = codec;
+        this.outputs = outputs;
+        this.latenessMillis = latenessMillis;
+        this.notedTimers = new MapSpec<>(name.state("timers"), NotedTimers.CODEC, Codecs.BOOLEAN);
+        this.erasedAt = new ValueSpec<>(name.state("erased-at"), Codecs.LONG);
+        this.forgetTag = name.tag("forget");
+    }
+
+    @Override
+    public Set<Needs> needs() {
+        return operator.needs();
+    }
+
+    @Override
+    public boolean takesLateRecords() {
+        return operator.takesLateRecords() || !operator.needs().contains(Needs.EVENT_TIME);
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return Stream.concat(Stream.of(notedTimers, erasedAt), operator.states().stream())
+                .toList();
+    }
+
+    /** No other operator is in its stage, so the states that are not operators' are its function's. */
+    @Override
+    public void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {
+        operator.standBeside(operatorsStates, stage);
+        erased = stage.states().stream()
+                .filter(state -> operator.states().contains(state) || !operatorsStates.contains(state.name()))
+                .toList();
+        usable = new HashSet<>(StoredExpiry.of(stage).keySet());
+        erased.forEach(state -> usable.add(state.name()));
+    }
+
+    @Override
+    public Optional<Timer> successorOf(Timer skipped) {
+        return operator.successorOf(skipped);
+    }
+
+    /** An erasure comes after the records of its instant. */
+    @Override
+    public byte[] rankOf(Either<V, Boolean> either) {
+        return either.fold(
+                value -> {
+                    byte[] bytes = codec.encode(value);
+                    return ByteBuffer.allocate(1 + bytes.length)
+                            .put((byte) 0)
+                            .put(bytes)
+                            .array();
+                },
+                order -> new byte[] {1});
+    }
+
+    @Override
+    public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
+        long millis = context.timestampMillis();
+        if (latenessMillis == 0 || !context.timers().isLate(millis)) {
+            order.hold(either, context);
+        } else if (millis > context.state(erasedAt).orElse(Long.MIN_VALUE)) {
+            accept(key, either, context);
+        }
+    }
+
+    @Override
+    public void accept(K key, Either<V, Boolean> either, Context context) {
+        operator.accept(key, ((Either.Left<V, Boolean>) either).value(), new Watched(context));
+    }
+
+    @Override
+    public boolean acceptSome(K key, Either<V, Boolean> either, TimeOrder.Budget budget, Context context) {
+        if (either instanceof Either.Left<V, Boolean>) {
+            accept(key, either, context);
+            return true;
+        }
+        for (Map.Entry<Timer, Boolean> noted : context.state(notedTimers).scan()) {
+            if (!budget.take(noted.getKey().tag().length())) {
+                return false;
+            }
+            new NotedTimers(context, notedTimers).cancel(noted.getKey());
+        }
+        erase(key, context);
+        return true;
+    }
+
+    @Override
+    public void onTimer(K key, Timer timer, Context context) {
+        if (!timer.tag().equals(forgetTag)) {
+            context.state(notedTimers).remove(timer);
+            operator.onTimer(key, timer, new Watched(context));
+        } else if (context.state(erasedAt).orElse(Long.MIN_VALUE) + latenessMillis <= timer.atMillis()) {
+            context.state(erasedAt).clear();
+        }
+    }
+
+    private void erase(K key, Context context) {
+        for (StateSpec state : erased) {
+            if (state instanceof ValueSpec<?> value) {
+                context.state(value).clear();
+            } else if (state instanceof MapSpec<?, ?> map) {
+                context.state(map).clear();
+            } else {
+                context.state((ListSpec<?>) state).clear();
+            }
+        }
+        outputs.forEach(output -> deleteFrom(output, key, context));
+        if (latenessMillis > 0) {
+            context.state(erasedAt).set(context.timestampMillis());
+            context.timers()
+                    .set(Timer.inEventTime(context.timestampMillis() + latenessMillis)
+                            .tagged(forgetTag));
+        }
+    }
+
+    private <R> void deleteFrom(Output<K, R> output, K key, Context context) {
+        context.emit(output, OutputRecord.<K, R>tombstone(key));
+    }
+
+    /** Keeps the operator from making anything that an erasure would not find. */
+    private final class Watched extends ForwardingContext {
+        Watched(Context plain) {
+            super(plain);
+        }
+
+        @Override
+        void check(StateSpec spec) {
+            if (!usable.contains(spec.name())) {
+                throw new IllegalStateException("operator " + name + " uses the state '" + spec.name()
+                        + "', which an erasure would not find; declare it with inStage(stage -> stage.keeping(...))");
+            }
+        }
+
+        @Override
+        public Timers timers() {
+            return new NotedTimers(plain, notedTimers);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.InputRecord;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import java.util.Optional;
+
+/** Passes everything on to another context, but for timers, and checks each state first. */
+abstract class ForwardingContext implements Context {
+    final Context plain;
+
+    ForwardingContext(Context plain) {
+        this.plain = plain;
+    }
+
+    /** Throws if the state may not be used. */
+    abstract void check(StateSpec spec);
+
+    @Override
+    public <T> ValueState<T> state(ValueSpec<T> spec) {
+        check(spec);
+        return plain.state(spec);
+    }
+
+    @Override
+    public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
+        check(spec);
+        return plain.state(spec);
+    }
+
+    @Override
+    public <T> ListState<T> state(ListSpec<T> spec) {
+        check(spec);
+        return plain.state(spec);
+    }
+
+    @Override
+    public <K, V> void emit(Output<K, V> output, K key, V value) {
+        plain.emit(output, key, value);
+    }
+
+    @Override
+    public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
+        plain.emit(output, record);
+    }
+
+    @Override
+    public Optional<InputRecord> inputRecord() {
+        return plain.inputRecord();
+    }
+
+    @Override
+    public long timestampMillis() {
+        return plain.timestampMillis();
+    }
+
+    @Override
+    public long bytesSoFar() {
+        return plain.bytesSoFar();
+    }
+
+    @Override
+    public <Q, A> A call(Service<Q, A> service, Q request) {
+        return plain.call(service, request);
+    }
+}

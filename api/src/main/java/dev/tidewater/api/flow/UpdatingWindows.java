@@ -1,0 +1,211 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Timer;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One cell for each window, which may give several results. A window's timers have its number in their tags.
+ *
+ * <p>Only its timer closes a window, even if its first record is late: a timer that is due when it is set fires before the key's next
+ * record. So a record is a correction exactly if the window's cell says that it has closed.
+ */
+final class UpdatingWindows<K, V, A> implements Operator<K, V> {
+    static final long NEVER = -1;
+    static final long AT_ONCE = 0;
+
+    private static final char REPORT = 'e';
+    private static final char CLOSE = 'c';
+    private static final char DELETE = 'd';
+
+    /**
+     * @param reported the last result's value, if the window has changed since
+     * @param isReported whether the last result had this value
+     */
+    private record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {}
+
+    private final MapSpec<Long, Cell<A>> byNumber;
+    private final String tagStart;
+    private final Tiling tiling;
+    private final long earlyMillis;
+    private final long latenessMillis;
+    private final Aggregate<? super V, A> aggregate;
+    private final Sink<K, WindowUpdate<K, A>> next;
+
+    UpdatingWindows(
+            Name name,
+            Tiling tiling,
+            long earlyMillis,
+            long latenessMillis,
+            Aggregate<? super V, A> aggregate,
+            Sink<K, WindowUpdate<K, A>> next) {
+        // With a longer lateness, a record could meet a window that has been deleted, and would correct it to less.
+        String state = name.state("updates-" + tiling.label() + "-late-" + latenessMillis);
+        this.byNumber = new MapSpec<>(state, Codecs.LONG, new CellCodec<>(aggregate.codec()));
+        this.tagStart = name.tag("u");
+        this.tiling = tiling;
+        this.earlyMillis = earlyMillis;
+        this.latenessMillis = latenessMillis;
+        this.aggregate = aggregate;
+        this.next = next;
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of(byNumber);
+    }
+
+    @Override
+    public Set<Needs> needs() {
+        return Set.of(Needs.EVENT_TIME);
+    }
+
+    @Override
+    public boolean takesLateRecords() {
+        return true;
+    }
+
+    @Override
+    public void accept(K key, V value, Context context) {
+        tiling.windowsOf(context.timestampMillis()).forEach(window -> add(key, window, value, context));
+    }
+
+    @Override
+    public void onTimer(K key, Timer timer, Context context) {
+        if (!timer.tag().startsWith(tagStart)) {
+            // It was set by another kind of operator with this name, which an upgrade has removed.
+            return;
+        }
+        char purpose = timer.tag().charAt(tagStart.length());
+        long window = Long.parseLong(timer.tag().substring(tagStart.length() + 1));
+        Cell<A> cell = context.state(byNumber).get(window);
+        if (cell == null) {
+            return;
+        }
+        if (purpose == REPORT) {
+            if (!cell.isReported()) {
+                report(key, window, cell, WindowUpdate.Kind.EARLY, context);
+            }
+        } else if (timer.atMillis() < dueMillis(purpose, window)) {
+            // The time zone's rules have changed since the timer was set.
+            await(purpose, window, context);
+        } else if (purpose == DELETE) {
+            context.state(byNumber).remove(window);
+        } else if (!cell.isClosed()) {
+            close(key, window, cell, context);
+        }
+    }
+
+    private void add(K key, long window, V value, Context context) {
+        MapState<Long, Cell<A>> cells = context.state(byNumber);
+        Cell<A> before = cells.get(window);
+        Cell<A> after;
+        if (before == null) {
+            await(CLOSE, window, context);
+            after = new Cell<>(aggregate.add(null, value), null, false, false, 0);
+        } else {
+            // The aggregate's function may change the value that it is given.
+            A reported = before.isReported() ? copyOf(before.value()) : before.reported();
+            after = new Cell<>(
+                    aggregate.add(before.value(), value), reported, false, before.isClosed(), before.revision());
+        }
+        if (after.isClosed() || earlyMillis == AT_ONCE) {
+            report(
+                    key,
+                    window,
+                    after,
+                    after.isClosed() ? WindowUpdate.Kind.CORRECTION : WindowUpdate.Kind.EARLY,
+                    context);
+            return;
+        }
+        cells.put(window, after);
+        if (earlyMillis != NEVER && (before == null || before.isReported())) {
+            long dueMillis = context.timers().nowMillis() + earlyMillis;
+            context.timers().set(Timer.inProcessingTime(dueMillis).tagged(tagStart + REPORT + window));
+        }
+    }
+
+    private void close(K key, long window, Cell<A> cell, Context context) {
+        report(key, window, cell, WindowUpdate.Kind.CLOSED, context);
+        if (latenessMillis == 0) {
+            context.state(byNumber).remove(window);
+        } else {
+            await(DELETE, window, context);
+        }
+    }
+
+    private void report(K key, long window, Cell<A> cell, WindowUpdate.Kind kind, Context context) {
+        long revision = cell.revision() + 1;
+        Optional<A> previous = Optional.ofNullable(cell.isReported() ? copyOf(cell.value()) : cell.reported());
+        // Later operators may change what they are given.
+        A value = copyOf(cell.value());
+        context.state(byNumber)
+                .put(window, new Cell<>(cell.value(), null, true, kind != WindowUpdate.Kind.EARLY, revision));
+        next.accept(
+                key,
+                new WindowUpdate<>(key, tiling.startOf(window), tiling.endOf(window), kind, revision, value, previous),
+                context);
+    }
+
+    private void await(char purpose, long window, Context context) {
+        context.timers().set(Timer.inEventTime(dueMillis(purpose, window)).tagged(tagStart + purpose + window));
+    }
+
+    private long dueMillis(char purpose, long window) {
+        return tiling.endOf(window) - 1 + (purpose == DELETE ? latenessMillis : 0);
+    }
+
+    private A copyOf(A value) {
+        byte[] bytes = aggregate.codec().encode(value);
+        return aggregate.codec().decode(bytes, 0, bytes.length);
+    }
+
+    /** Two flags and the revision, and then the value, with the reported one if there is any. */
+    private record CellCodec<A>(Codec<A> codec) implements Wrapper<Cell<A>> {
+        private static final int HEAD_BYTES = 2 + Long.BYTES;
+
+        @Override
+        public String layout() {
+            return "updating-window/1";
+        }
+
+        @Override
+        public List<Codec<?>> parts() {
+            return List.of(codec);
+        }
+
+        @Override
+        public byte[] encode(Cell<A> cell) {
+            A reported = cell.reported();
+            byte[] values = Packing.list(codec)
+                    .encode(reported == null ? List.of(cell.value()) : List.of(cell.value(), reported));
+            return ByteBuffer.allocate(HEAD_BYTES + values.length)
+                    .put((byte) (cell.isReported() ? 1 : 0))
+                    .put((byte) (cell.isClosed() ? 1 : 0))
+                    .putLong(cell.revision())
+                    .put(values)
+                    .array();
+        }
+
+        @Override
+        public Cell<A> decode(byte[] bytes, int offset, int length) {
+            ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
+            List<A> values = Packing.list(codec).decode(bytes, offset + HEAD_BYTES, length - HEAD_BYTES);
+            return new Cell<>(
+                    values.get(0),
+                    values.size() > 1 ? values.get(1) : null,
+                    in.get() != 0,
+                    in.get() != 0,
+                    in.getLong());
+        }
+    }
+}
