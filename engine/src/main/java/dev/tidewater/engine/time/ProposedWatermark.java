@@ -37,7 +37,9 @@ public final class ProposedWatermark {
         long proposed = before - (isSecond ? FIRST : SECOND);
         long earlier = Math.min(proposed, own);
         long later = Math.max(proposed, own);
-        return isSecond && isBeyondAStep(earlier, later, stepMillis) ? SECOND + later : stepped(earlier, later, stepMillis);
+        return isSecond && isBeyondAStep(earlier, later, stepMillis)
+                ? SECOND + later
+                : stepped(earlier, later, stepMillis);
     }
 
     static boolean isBeyondAStep(long from, long to, long stepMillis) {
