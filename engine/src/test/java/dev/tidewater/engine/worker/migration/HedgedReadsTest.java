@@ -12,7 +12,8 @@ class HedgedReadsTest {
     private static final long MILLIS = 1_000_000;
 
     private final ManualLoop loop = new ManualLoop();
-    private final HedgedReads hedges = new HedgedReads(loop, _ -> {});
+    private final FetchQueue unsent = new FetchQueue();
+    private final HedgedReads hedges = new HedgedReads(loop, _ -> {}, unsent);
     private int reads;
 
     @BeforeEach
@@ -31,6 +32,22 @@ class HedgedReadsTest {
         assertThat(reads).isEqualTo(4);
         loop.runFor(500 * MILLIS);
         assertThat(reads).isEqualTo(128);
+    }
+
+    @Test
+    void aMissThatWaitsToBeSentIsReadOnlyOnceItsSourceFallsSilent() {
+        PageQuery query = new PageQuery(new byte[1], CellNames.FIRST, CellNames.LAST, 1);
+        RemoteMiss held = new RemoteMiss(new Request.Touch(query, false), 0, (_, _, _) -> reads++, _ -> {});
+        unsent.add(held);
+        hedges.onHeldBack();
+        for (int answers = 0; answers < 50; answers++) {
+            loop.runFor(20 * MILLIS);
+            hedges.onAnsweredAfter(10 * MILLIS);
+        }
+        assertThat(held.isHedged).isFalse();
+
+        loop.runFor(80 * MILLIS);
+        assertThat(held.isHedged).isTrue();
     }
 
     @Test
