@@ -427,6 +427,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [W252](bugs/bug-W252-records-of-1969.md). Records with no Kafka timestamp went to a window of 1969
 - [O3](bugs/bug-O3-deposed-when-kafka-turns-slow.md). A sound leader was deposed when Kafka turned slow
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
+- [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
 
 **A limit that the guarantees state**
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled

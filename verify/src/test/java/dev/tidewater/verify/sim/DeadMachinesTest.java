@@ -119,6 +119,38 @@ class DeadMachinesTest extends StagedFleet {
     }
 
     @Test
+    void aLeaderThatHasPausedStillTrustsItsKnocks() {
+        startUnderLoad(3, 1);
+        ownerOf(HOT_KEY).losePower();
+        pauseTheLeader();
+        pass(5);
+
+        assertThat(takeLongestWaitMillis()).isLessThan(1_700);
+        assertEveryEventIsAnswered();
+    }
+
+    @Test
+    void aLeaderThatWakesCutOffFromMostWorkersFencesNobody() {
+        startUnderLoad(5, 1);
+        Machine leader = leader();
+        Set<String> workers =
+                cluster.workers().stream().skip(1).map(Machine::host).collect(Collectors.toSet());
+        Runnable mend = world.weather().cut(workers, Set.of(leader.host()));
+        pauseTheLeader();
+        world.timeline().runFor(500 * MILLIS);
+        mend.run();
+        pass(5);
+
+        assertThat(newestTerm()).isEqualTo(6);
+    }
+
+    private void pauseTheLeader() {
+        Runnable wake = leader().loop().pause();
+        world.timeline().runFor(700 * MILLIS);
+        wake.run();
+    }
+
+    @Test
     void aWorkerThatPausesWhileTheStoreIsDownIsWaitedFor() {
         startUnderLoad(3, 1);
         world.weather().raise(Weather.Mishap.STORE_ERROR, 1);

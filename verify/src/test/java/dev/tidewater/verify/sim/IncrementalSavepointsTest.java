@@ -3,17 +3,25 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.FilePool;
 import dev.tidewater.engine.storage.savepoint.SavedCells;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.WholeFileCheck;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +76,48 @@ class IncrementalSavepointsTest extends StagedCounts {
 
         delete(first);
         assertThat(store.list(file.name())).isEmpty();
+    }
+
+    @Test
+    void aSavepointOutlivesTheOneThatItsJobStartedFromThoughThatJobsNameBeganTheSame() throws IOException {
+        Savepoint origin = handToAnotherJob(save(), Cluster.TOPICS.job() + "-v2");
+        cluster.machines().forEach(Machine::losePower);
+        pass(20);
+        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal(), COUNTS.topic(), REJECTS)
+                .forEach(cluster.kafka()::empty);
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        cluster.startFrom(new Origin(origin.id(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
+                .allowingRepeats());
+        rescaleToOne();
+        Savepoint own = save();
+
+        catalog.detach(origin.id());
+        pass(120);
+        delete(origin);
+
+        assertThat(catalog.find(own.id()).orElseThrow().problem()).isEmpty();
+        assertThat(keysOf(own)).hasSize(BLOBS + 1);
+    }
+
+    /** The simulated job always has the same name, so its savepoint is renamed in the store. */
+    private Savepoint handToAnotherJob(Savepoint saved, String job) throws IOException {
+        SavepointId id = SavepointId.of(job, 0);
+        new FilePool(store, id).join(List.of());
+        List<Checkpoint> parts = new ArrayList<>();
+        for (Checkpoint part : saved.parts()) {
+            List<SstView> layers = new ArrayList<>();
+            for (SstView layer : part.layers()) {
+                SstFile run = layer.run();
+                SstFile copy = run.copiedAs(run.name().replace(saved.id().text(), id.text()));
+                store.copy(run.name(), copy.name(), run.size());
+                layers.add(new SstView(copy, layer.slice()));
+            }
+            parts.add(part.withLineage(layers, List.of()));
+        }
+        Savepoint renamed = new Savepoint(id, job, "", saved.takenMillis(), saved.inputs(), saved.writers(), parts);
+        catalog.publish(renamed);
+        delete(saved);
+        return renamed;
     }
 
     private void damage(String name) {

@@ -593,6 +593,17 @@ class TimeUnderFaultsTest {
         assertThat(published).containsExactly("out ann", "out ann", "out ann");
     }
 
+    @Test
+    void withNoLimitOnTheStepARecordFromTheFutureIsBelievedInABacklog() {
+        start(() -> timed(byField()), 0);
+        send("ann", now());
+        runSeconds(1);
+
+        readABacklogThatBeginsInTheFuture();
+
+        assertThat(published).containsExactlyInAnyOrder("out ann", "out ann", "late ann");
+    }
+
     /** The log is byte for byte that of a sound record and a late one. Only the broker's limit on stamps keeps it from being written. */
     @Test
     void aRecordFromTheFutureThatIsItsPartitionsFirstIsBelievedInABacklog() {

@@ -51,7 +51,7 @@ public final class FilePool {
             }
             if (manifest.isPresent() && !catalog.wasDeleted(base)) {
                 return manifest.get().runs().stream()
-                        .filter(run -> run.name().startsWith(id.poolPrefix()))
+                        .filter(id::isInItsPool)
                         .collect(Collectors.toMap(SstFile::id, run -> run, (first, _) -> first));
             }
         }

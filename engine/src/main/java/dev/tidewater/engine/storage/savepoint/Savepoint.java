@@ -212,7 +212,7 @@ public record Savepoint(
 
     /** Whether it has files in its job's {@link FilePool}. */
     public boolean isPooled() {
-        return runs().stream().anyMatch(run -> run.name().startsWith(id.poolPrefix()));
+        return runs().stream().anyMatch(id::isInItsPool);
     }
 
     public long bytes() {

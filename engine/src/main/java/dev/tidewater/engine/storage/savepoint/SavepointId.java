@@ -54,7 +54,13 @@ public record SavepointId(String text) {
 
     /** Whether a run is this savepoint's, or in the pool that it shares with others of its job. */
     public boolean owns(SstFile run) {
-        return run.name().startsWith(prefix()) || run.name().startsWith(poolPrefix());
+        return run.name().startsWith(prefix()) || isInItsPool(run);
+    }
+
+    /** The prefix alone does not tell, since that of a job called shop also matches the files of shop-v2. */
+    boolean isInItsPool(SstFile run) {
+        return run.name().startsWith(poolPrefix())
+                && inName(run.name(), 2).filter(this::isOfSameJobAs).isPresent();
     }
 
     /** As far as the job's name tells. */
