@@ -13,6 +13,8 @@ import org.apache.kafka.common.TopicPartition;
 /** Arguments DIR SEED SECONDS [TRAP]: runs a cluster through storms of faults, one trap or the trials, and writes the record. */
 public final class Run {
     static final int RATE = Integer.parseInt(System.getenv().getOrDefault("RATE", "1000"));
+    /** Divides the keys and the reads, for a machine with few cores. */
+    static final int SHRINK = Integer.parseInt(System.getenv().getOrDefault("SHRINK", "1"));
 
     final Cluster cluster;
     final Clients clients;
@@ -24,12 +26,13 @@ public final class Run {
     Run(Path work, long seed, String trap) throws Exception {
         this.seed = seed;
         random = new Random(job.Rules.mix(seed, 3));
-        boolean useS3 = seed % 3 != 0 || trap.equals("journal-lost-in-a-savepoint");
+        boolean useS3 = seed % 3 != 0 || trap.equals("journal-lost-in-a-savepoint") || trap.contains("store-outage");
         cluster = new Cluster(work, useS3, trap.startsWith("trials"), trap.equals("full-disks"));
         cluster.settings.addAll(List.of("cache-bytes=" + (seed % 2 == 0 ? "4MiB" : "12MiB"), "transfer-bytes-per-second=" + (seed % 2 == 0 ? "8MiB" : "4MiB")));
         if (seed % 4 != 1) {
             cluster.settings.addAll(List.of("snapshot-journal-bytes=" + (seed % 4 == 0 ? "1MiB" : "4MiB"), "snapshot-age=6s", "collection-interval=2s"));
         }
+        Strains.prepare(cluster, trap);
         cluster.brokerSettings.addAll(Traps.brokerSettings(trap));
         note("setup", "seed " + seed + ", " + (cluster.s3 == null ? "a directory" : "S3") + ", " + cluster.settings + " " + cluster.brokerSettings + " " + trap);
         List<Node> order = new ArrayList<>(cluster.all);
@@ -72,6 +75,8 @@ public final class Run {
             storms(seconds);
         } else if (Losses.NAMES.contains(trap)) {
             alive = new Losses(this).spring(trap);
+        } else if (Strains.areAll(trap)) {
+            alive = new Strains(this).spring(trap);
         } else {
             alive = new Traps(this).spring(trap);
         }
@@ -181,10 +186,13 @@ public final class Run {
         ids.sort(Comparator.comparing(clients.savepoints::get));
         ids.stream().filter(exported::add).forEach(id -> export(id, "first"));
         while (ids.size() > 3) {
-            String id = ids.remove(random.nextInt(ids.size()));
-            note("savepoint-deleted", id + " " + clients.call(clients.anyNode(), "DELETE", "/v1/savepoints/" + id, null, 20).code());
-            clients.savepoints.remove(id);
+            delete(ids.remove(random.nextInt(ids.size())));
         }
+    }
+
+    void delete(String id) {
+        note("savepoint-deleted", id + " " + clients.call(clients.anyNode(), "DELETE", "/v1/savepoints/" + id, null, 20).code());
+        clients.savepoints.remove(id);
     }
 
     private void export(String id, String when) {
