@@ -106,7 +106,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md)
-- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
+- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), and [a third](runs/third-reading-after-f82a90be.md)
 
 ## Bugs
 One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).

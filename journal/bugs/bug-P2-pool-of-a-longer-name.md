@@ -3,7 +3,7 @@
 **Fixed** before any release had it. Rank 1: a complete savepoint was lost.
 
 ## How it showed
-It was found by reading, and then shown in the simulator.
+It was found by reading, and then shown in the simulator and on real processes.
 
 1. A job called `shop` starts from a savepoint of `shop-v2`, and takes a savepoint of its own while some range has had no change.
 2. The operator detaches the first savepoint and deletes it. Nothing refuses that.

@@ -6,7 +6,7 @@ A tester who wrote none of these changes tried to break them. Everything ran on 
 | run | what happened | outcome |
 | --- | --- | --- |
 | `RandomStateTest`, seeds 3 and 6 | Ranges stood still for over 600 simulated seconds | Fixed; see [below](#tiny-spans) |
-| `chaos --seed 77001` on `e85a3c54`, 150 s, 300 events/s, with reassignments, a deposed broker, and compacted, purged and expired outputs | All 110,737 events were right through 18 faults. P7 failed: four ranges at rest kept 87 files on disks and 78 in the store, where 64 are allowed | **Open.** The run had 15 splits and merges. Compaction limits the depth of layers, and never merges those that lie side by side, as was so in `f82a90be`. That is the likely cause, but it is not proved |
+| `chaos --seed 77001` on `e85a3c54`, 150 s, 300 events/s, with reassignments, a deposed broker, and compacted, purged and expired outputs | All 110,737 events were right through 18 faults. P7 failed: four ranges at rest kept 87 files on disks and 78 in the store, where 64 are allowed | It passed [after `7a96b561`](third-reading-after-f82a90be.md), which merges fragments. The run had 15 splits and merges. Compaction limits the depth of layers, and never merges those that lie side by side, as was so in `f82a90be`. That is the likely cause, but it is not proved |
 | `RecreatedOutputIT`, once in CI | A skip gave up results that had only been held back | Fixed, as [O4](../bugs/bug-O4-held-results-count-as-in-doubt.md) |
 | `simulate --job OUTPUTS --seed 7`, with the fix of O4 | The operator resent records to a topic that had been created again. The job reported them as repeats, truly, and the simulated operator never accepted that | The operator was mended; see below |
 | `LostTailsTest.aWorkerThatWasSeenToExitIsNotWaitedForOnceItsAddressHasGoneSilent` | The leader fenced a killed worker between the closing of its connections and the refusal of a new one. It never counted that refusal, and so waited for the worker's last batches | Fixed: a refusal counts for one tick after the fence |

@@ -118,11 +118,12 @@ class DeadMachinesTest extends StagedFleet {
         assertThat(newestTerm()).isEqualTo(6);
     }
 
+    /** A real leader may look at its workers before it has read the heartbeats that queued up meanwhile. */
     @Test
     void aLeaderThatHasPausedStillTrustsItsKnocks() {
         startUnderLoad(3, 1);
         ownerOf(HOT_KEY).losePower();
-        pauseTheLeader();
+        pauseTheLeaderAndHoldUpItsMail(cluster.workers(), 100);
         pass(5);
 
         assertThat(takeLongestWaitMillis()).isLessThan(1_700);
@@ -132,22 +133,20 @@ class DeadMachinesTest extends StagedFleet {
     @Test
     void aLeaderThatWakesCutOffFromMostWorkersFencesNobody() {
         startUnderLoad(5, 1);
-        Machine leader = leader();
-        Set<String> workers =
-                cluster.workers().stream().skip(1).map(Machine::host).collect(Collectors.toSet());
-        Runnable mend = world.weather().cut(workers, Set.of(leader.host()));
-        pauseTheLeader();
-        world.timeline().runFor(500 * MILLIS);
-        mend.run();
+        pauseTheLeaderAndHoldUpItsMail(cluster.workers().subList(1, 6), 500);
         pass(5);
 
         assertThat(newestTerm()).isEqualTo(6);
     }
 
-    private void pauseTheLeader() {
+    private void pauseTheLeaderAndHoldUpItsMail(List<Machine> senders, long millisAfterThePause) {
+        Set<String> hosts = senders.stream().map(Machine::host).collect(Collectors.toSet());
+        Runnable mend = world.weather().cut(hosts, Set.of(leader().host()));
         Runnable wake = leader().loop().pause();
         world.timeline().runFor(700 * MILLIS);
         wake.run();
+        world.timeline().runFor(millisAfterThePause * MILLIS);
+        mend.run();
     }
 
     @Test
