@@ -22,7 +22,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What a failover asks of the outputs](decisions/failover-cost.md)
 
 ## State
-- [State in memory](decisions/state-in-memory.md)
+- [State in memory](decisions/state-in-memory.md) and [flat keys](decisions/flat-keys.md)
 - [Run files](decisions/run-files.md), and [runs or RocksDB](decisions/runs-or-rocksdb.md)
 - [Calls that wait](decisions/calls-that-wait.md), and [reading ahead](decisions/working-set.md). They replace [rehearsed calls](decisions/misses.md) and [read-ahead in the job](decisions/quarter-hour.md)
 - [Deleting a range of entries](decisions/range-deletions.md)
@@ -47,6 +47,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
+- [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
 - [A join that is behind goes by its sources' timestamps](decisions/joins-that-are-behind.md)
 - [Rows that are not in time order](decisions/late-rows.md)
 - [Dry calls are put off until the watermark is used](decisions/lazy-dry-calls.md)
@@ -106,7 +107,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md)
-- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
+- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), and [a third](runs/third-reading-after-f82a90be.md)
 
 ## Bugs
 One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).
@@ -427,6 +428,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [W252](bugs/bug-W252-records-of-1969.md). Records with no Kafka timestamp went to a window of 1969
 - [O3](bugs/bug-O3-deposed-when-kafka-turns-slow.md). A sound leader was deposed when Kafka turned slow
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
+- [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
 
 **A limit that the guarantees state**
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
