@@ -89,6 +89,7 @@ final class UnusedJournals {
             switch (record) {
                 case JournalRecord.Probe _ -> pass(offset);
                 case JournalRecord.Commit commit when context.state().hasEnded(commit.term()) -> pass(offset);
+                case JournalRecord.Part part when context.state().hasEnded(part.term()) -> pass(offset);
                 case JournalRecord.Fence found when context.state().hasEnded(found.term()) -> onFence(offset, found);
                 default -> {
                     obstacles.put(journal, until);
@@ -114,7 +115,7 @@ final class UnusedJournals {
             if (fence.isPresent()) {
                 hasRecordsBehindFence = true;
             } else {
-                until = offset + 1;
+                until = Math.max(until, offset + 1);
             }
         }
 

@@ -1,16 +1,20 @@
 package dev.tidewater.engine.journal;
 
+import dev.tidewater.engine.journal.RecordSender.Placement;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.wire.WireFormat;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -20,6 +24,8 @@ import java.util.function.Predicate;
  * <p>A record counts if no fence lies before it. When it lands at the offset after the previous one, nothing does. When
  * there is a gap, the gap is read back. If that shows a fence, or cannot be read any more, the writer stops for good:
  * stopping is always safe, because whoever fenced it reads the log to learn what counted.
+ *
+ * <p>A record that is too large for the topic goes {@linkplain #allowParts in parts}, and counts if no fence lies before the last of them.
  *
  * <p>If the log has lost its tail, a fence can lie at an offset that the writer had filled, and leave no gap. So a writer that has been
  * silent for long enough for all that to happen can also {@linkplain #findLastAfter look for its own last record}.
@@ -31,6 +37,7 @@ public final class FencedAppender<T> {
     private final Predicate<T> isFence;
     private final Runnable onFenced;
     private final Backoff backoff;
+    private final RecordSender sender;
     private Predicate<T> isLastCounted = _ -> true;
     private Optional<Duration> longSilence = Optional.empty();
 
@@ -44,6 +51,11 @@ public final class FencedAppender<T> {
     private long usualFlightNanos;
 
     private long expectedOffset;
+
+    /** Where the last record that counted was expected, by which its parts are known. */
+    private long lastExpectedOffset = -1;
+
+    private long writer;
     private boolean busy;
     private long busySinceNanos;
     private LongConsumer onCounted = _ -> {};
@@ -65,7 +77,20 @@ public final class FencedAppender<T> {
         this.isFence = isFence;
         this.onFenced = onFenced;
         this.backoff = new Backoff(ports.loop());
+        this.sender = new RecordSender(ports, partition);
         this.sent = Moment.now(ports.loop());
+    }
+
+    /**
+     * Lets a record go in parts once every node of the job can read those.
+     *
+     * @param asPart makes a {@link RecordPart} of this writer
+     */
+    public void allowParts(long ownWriter, IntSupplier featureLevel, Function<RecordPart.Piece, T> asPart) {
+        writer = ownWriter;
+        sender.allowParts(
+                () -> featureLevel.getAsInt() >= Feature.RECORDS_IN_PARTS.level(),
+                piece -> format.encodeAt(featureLevel.getAsInt(), asPart.apply(piece), piece.bytes().length));
     }
 
     /** Has a record count after this long a silence only if the one that counted before it is still in its place. */
@@ -111,7 +136,7 @@ public final class FencedAppender<T> {
     public void waive() {
         waived = true;
         if (busy) {
-            counted(expectedOffset);
+            countUnwritten();
         }
     }
 
@@ -119,7 +144,7 @@ public final class FencedAppender<T> {
         return waived;
     }
 
-    /** Appends one record, while no other is in flight, and answers with its offset once it counts. */
+    /** Appends one record, while no other is in flight, and answers once it counts, with the offset from which a scan finds all of it. */
     public void append(byte[] record, LongConsumer then) {
         if (busy) {
             throw new IllegalStateException("a record is already in flight to " + partition);
@@ -128,37 +153,43 @@ public final class FencedAppender<T> {
         busySinceNanos = ports.loop().nanos();
         onCounted = then;
         if (waived) {
-            ports.loop().schedule(0, () -> counted(expectedOffset));
+            ports.loop().schedule(0, this::countUnwritten);
         } else {
-            send(record);
+            sender.begin(record, expectedOffset);
+            send();
         }
     }
 
-    private void send(byte[] record) {
+    private void send() {
         sent = Moment.now(ports.loop());
-        ports.log().append(partition, record, result -> {
+        sender.send(result -> {
             switch (result) {
-                case Result<Long> _ when waived -> {}
-                case Result.Ok<Long>(Long offset)
-                when offset >= expectedOffset && hasBeenSilent() -> readBack(expectedOffset - 1, offset);
-                case Result.Ok<Long>(Long offset) when offset == expectedOffset -> counted(offset);
-                case Result.Ok<Long>(Long offset)
-                when offset < expectedOffset -> {
-                    // It stays up, with its record in flight for good: its memory may be the last copy of the state.
-                    logLost = true;
-                    readBackProblem = Optional.of(
-                            "it had reached offset " + expectedOffset + " and is back at " + offset
-                                    + ". Either the topic was deleted and created again, or Kafka has lost records that it had acknowledged");
-                }
-                case Result.Ok<Long>(Long offset) -> readBack(expectedOffset, offset);
-                case Result.Failed<Long> failed -> {
+                case Result<Placement> _ when waived -> {}
+                case Result.Ok<Placement>(Placement own) -> onPlaced(own);
+                case Result.Failed<Placement> failed -> {
                     // The same bytes, never a rebuilt record: readers take whichever copy comes first.
                     ports.witness().saw(CoverageMark.APPEND_RESENT);
                     logLost = failed.fault() == Result.Fault.RECREATED || failed.fault() == Result.Fault.REFUSED;
-                    backoff.retry(failed.detail(), () -> send(record));
+                    backoff.retry(failed.detail(), this::send);
                 }
             }
         });
+    }
+
+    private void onPlaced(Placement own) {
+        if (own.first() < expectedOffset || own.overlaps()) {
+            // It stays up, with its record in flight for good: its memory may be the last copy of the state.
+            logLost = true;
+            readBackProblem = Optional.of(
+                    "it had reached offset " + Math.max(expectedOffset, own.last()) + " and is back at " + own.first()
+                            + ". Either the topic was deleted and created again, or Kafka has lost records that it had acknowledged");
+        } else if (hasBeenSilent()) {
+            readBack(expectedOffset - 1, own);
+        } else if (own.fillsFrom(expectedOffset)) {
+            counted(own);
+        } else {
+            readBack(expectedOffset, own);
+        }
     }
 
     /**
@@ -173,24 +204,36 @@ public final class FencedAppender<T> {
                         .isPresent();
     }
 
-    private void readBack(long fromOffset, long ownOffset) {
-        if (ownOffset > expectedOffset) {
+    private void readBack(long fromOffset, Placement own) {
+        if (!own.fillsFrom(expectedOffset)) {
             ports.witness().saw(CoverageMark.GAP_READ_BACK);
         }
-        LogScan.start(ports, partition, format, fromOffset, new ReadBack(fromOffset < expectedOffset, ownOffset));
+        LogScan.start(ports, partition, format, fromOffset, new ReadBack(fromOffset < expectedOffset, own));
     }
 
-    private void counted(long offset) {
+    private void countUnwritten() {
+        counted(new Placement(expectedOffset, expectedOffset, 1, false));
+    }
+
+    /** A scan that starts at the last part of a record cannot put it together. */
+    private boolean isOfLastCounted(T record) {
+        return record instanceof RecordPart part
+                ? part.writer() == writer && part.piece().from() == lastExpectedOffset
+                : isLastCounted.test(record);
+    }
+
+    private void counted(Placement own) {
         readBackProblem = Optional.empty();
         logLost = false;
         backoff.succeeded();
-        expectedOffset = offset + 1;
+        lastExpectedOffset = expectedOffset;
+        expectedOffset = own.last() + 1;
         lastSent = Optional.of(sent);
         long flightNanos = ports.loop().nanos() - sent.nanos();
         usualFlightNanos = Math.min(lastFlightNanos, flightNanos);
         lastFlightNanos = flightNanos;
         busy = false;
-        onCounted.accept(offset);
+        onCounted.accept(own.first());
     }
 
     private void fenced() {
@@ -203,15 +246,15 @@ public final class FencedAppender<T> {
      * took one more round trip then could stay silent for long enough to be deposed.
      */
     private final class ReadBack implements LogScan.Visitor<T> {
-        private final long ownOffset;
+        private final Placement own;
         private boolean seeksLast;
 
         /** The scan then goes on, since a fence may follow the record that has taken its place. */
         private boolean isLastLost;
 
-        ReadBack(boolean seeksLast, long ownOffset) {
+        ReadBack(boolean seeksLast, Placement own) {
             this.seeksLast = seeksLast;
-            this.ownOffset = ownOffset;
+            this.own = own;
         }
 
         @Override
@@ -219,11 +262,11 @@ public final class FencedAppender<T> {
             if (waived) {
                 return false;
             }
-            if (seeksLast && offset < expectedOffset && isLastCounted.test(record)) {
+            if (seeksLast && offset < expectedOffset && isOfLastCounted(record)) {
                 seeksLast = false;
             }
-            if (!seeksLast && (offset >= ownOffset || ownOffset == expectedOffset)) {
-                counted(ownOffset);
+            if (!seeksLast && (offset >= own.last() || own.fillsFrom(expectedOffset))) {
+                counted(own);
                 return false;
             }
             if (isFence.test(record)) {
@@ -233,7 +276,7 @@ public final class FencedAppender<T> {
             if (seeksLast) {
                 noteThatLastIsLost();
             }
-            return offset < ownOffset;
+            return offset < own.last();
         }
 
         @Override
@@ -249,10 +292,10 @@ public final class FencedAppender<T> {
             }
             if (!seeksLast) {
                 fenced();
-            } else if (ownOffset == expectedOffset) {
-                counted(ownOffset);
+            } else if (own.fillsFrom(expectedOffset)) {
+                counted(own);
             } else {
-                readBack(expectedOffset, ownOffset);
+                readBack(expectedOffset, own);
             }
         }
 

@@ -107,6 +107,18 @@ public sealed interface JournalRecord {
     @Case(3)
     record Probe() implements JournalRecord {}
 
+    /** Part of a commit that the topic would not take whole. */
+    @Case(460)
+    record Part(
+            @Field(1) Term term,
+            @Field(2) long address,
+            @Field(3) RecordPart.Piece piece) implements JournalRecord, RecordPart {
+        @Override
+        public long writer() {
+            return term.number();
+        }
+    }
+
     /** One range's part of a commit: its next input offset, its watermark, and groups of changed cells, oldest first. */
     record Section(
             @Field(1) Epoch epoch,

@@ -10,7 +10,12 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.Optional;
 
-/** Reads a partition of our own records in order, retrying until told to stop. Records of strangers are skipped. */
+/**
+ * Reads a partition of our own records in order, retrying until told to stop. Records of strangers are skipped.
+ *
+ * <p>Each {@link RecordPart} is visited like any record. The record that they make up is visited right after the part that completes it,
+ * so a fence among its parts comes first. It has the offset of its first part, so whoever keeps that offset can read it again.
+ */
 public final class LogScan<T> {
     /** What a scan is for. */
     public interface Visitor<T> {
@@ -44,6 +49,7 @@ public final class LogScan<T> {
     private final Partition partition;
     private final WireFormat<T> format;
     private final Visitor<T> visitor;
+    private final PartAssembler parts = new PartAssembler();
 
     private LogScan(Ports ports, Partition partition, WireFormat<T> format, Visitor<T> visitor) {
         this.log = ports.log();
@@ -80,12 +86,23 @@ public final class LogScan<T> {
             Optional<T> record = format.decodeIfOurs(
                             records.data(), records.valueStarts()[i], records.valueLengths()[i])
                     .filter(it -> !(it instanceof Addressed addressed && addressed.isStrayIn(partition)));
-            if (record.isPresent() && !visitor.onRecord(records.offsets()[i], record.get())) {
+            if (record.isPresent() && !visit(records.offsets()[i], record.get())) {
                 return;
             }
         }
         if (visitor.onProgress(records.nextOffset(), records.endOffset())) {
             readFrom(records.nextOffset());
         }
+    }
+
+    private boolean visit(long offset, T record) {
+        if (!visitor.onRecord(offset, record)) {
+            return false;
+        }
+        Optional<PartAssembler.Whole> whole =
+                record instanceof RecordPart part ? parts.add(offset, part) : Optional.empty();
+        return whole.isEmpty()
+                || visitor.onRecord(
+                        whole.get().firstOffset(), format.decode(whole.get().bytes()));
     }
 }

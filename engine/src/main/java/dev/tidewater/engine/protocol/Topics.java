@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** A job's own topics. Whoever starts the job creates them. None is compacted, and only those between stages expire. */
 public record Topics(String job) {
-    /** The largest record that they must accept. */
+    /** The largest record that they are sent. Where they take less, such a record goes in parts. */
     public static final int MAX_RECORD_BYTES = 17 << 20;
 
     /** What the job's input and outputs are created to accept: a record of 2 MiB, with room for the batch around it. */

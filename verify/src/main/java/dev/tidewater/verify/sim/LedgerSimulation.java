@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import dev.tidewater.api.Header;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
@@ -29,6 +30,7 @@ import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Move;
 import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.faults.LateParts;
 import dev.tidewater.verify.sim.faults.LongAbsence;
 import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.faults.SlowKafka;
@@ -54,6 +56,7 @@ final class LedgerSimulation extends Simulation {
         STALLS,
         OUTPUT_IDS,
         MAINTENANCE,
+        PARTS,
         WORKING_SETS
     }
 
@@ -95,6 +98,10 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.OUTPUT_IDS);
     }
 
+    static LedgerSimulation ofParts(long seed) {
+        return new LedgerSimulation(seed, Story.PARTS);
+    }
+
     static LedgerSimulation ofMaintenance(long seed) {
         return new LedgerSimulation(seed, Story.MAINTENANCE);
     }
@@ -133,6 +140,7 @@ final class LedgerSimulation extends Simulation {
             case WHOLE -> playWhole();
             case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
             case MAINTENANCE -> playOnlyMaintenance();
+            case PARTS -> playInParts();
             case STALLS -> playOnlyStalls();
             case WORKING_SETS -> playOnlyFailovers();
         }
@@ -158,6 +166,31 @@ final class LedgerSimulation extends Simulation {
         if (world.dice().chance(0.05)) {
             growInput();
         }
+    }
+
+    /** The limits are lowered while the job runs, from when its feature level allows for parts. */
+    private void playInParts() {
+        LateParts lateParts = new LateParts(world, cluster.kafka());
+        cluster.kafka().observe(lateParts);
+        fences.listen(event -> {
+            if (event instanceof ControlEvent.FeatureLevelRaised) {
+                limitMessages();
+            }
+        });
+        if (cluster.startedAtLatestLevel()) {
+            limitMessages();
+        }
+        storm(scenario.stormNanos());
+        lateParts.stop();
+        calm();
+        blackout();
+    }
+
+    private void limitMessages() {
+        cluster.kafka()
+                .setMaxMessageBytes(Cluster.TOPICS.control(), (int) world.dice().spread(600, 2_000));
+        cluster.kafka()
+                .setMaxMessageBytes(Cluster.TOPICS.journal(), (int) world.dice().spread(1_100, 8_000));
     }
 
     private Job jobWithIds(BooleanSupplier broken) {

@@ -15,6 +15,8 @@ enum SimulatedJob {
     OUTPUT_IDS(LedgerSimulation::ofOutputsWithIds),
     /** The ledger's emptied outputs are restarted and reassigned while nodes fail, and no operator is needed. */
     MAINTENANCE(LedgerSimulation::ofMaintenance),
+    /** The ledger's journal and control log take only small messages, so most commits and decisions go in parts. */
+    PARTS(LedgerSimulation::ofParts),
     /** A job that reads where its events came from, and writes headers and tombstones among upserts. */
     WHOLE_RECORDS(MirrorSimulation::new),
     /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */

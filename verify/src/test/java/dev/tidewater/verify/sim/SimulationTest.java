@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
 import dev.tidewater.verify.sim.world.InputSituation;
+import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
@@ -57,6 +58,17 @@ class SimulationTest {
                 .isEmpty();
         assertThat(campaign.coverage().count(IdReader.Mark.REPEAT_DROPPED_BY_ITS_ID))
                 .isPositive();
+    }
+
+    @Test
+    void recordsInPartsCountOnlyIfEveryPartPrecedesTheFence() {
+        Campaign campaign = Campaign.run(SimulatedJob.PARTS, 1, 60, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(List.of(PartSituation.values()))
+                .allMatch(situation -> campaign.coverage().count(situation) > 0);
     }
 
     @Test

@@ -68,6 +68,10 @@ public final class ControlLogWriter {
                 record -> record instanceof ControlRecord.Batch batch
                         && batch.generation() == generation
                         && batch.number() == nextNumber - 2);
+        appender.allowParts(
+                generation,
+                state::requiredLevel,
+                piece -> new ControlRecord.Part(generation, appender.address(), piece));
         this.restatedNanos = ports.loop().nanos();
         showSignOfLife();
         ports.loop().schedule(pulse(), this::watchStart);
@@ -76,7 +80,8 @@ public final class ControlLogWriter {
     /** The claim itself may lie where the log has lost a record of this leader's, and have been trimmed. */
     private static boolean showsClaim(ControlRecord record, long generation) {
         return record instanceof ControlRecord.Claim
-                || (record instanceof ControlRecord.Batch batch && batch.generation() > generation);
+                || (record instanceof ControlRecord.Batch batch && batch.generation() > generation)
+                || (record instanceof ControlRecord.Part part && part.writer() > generation);
     }
 
     /** The listener sees each event just before it is applied. */

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller.log;
 
 import dev.tidewater.engine.journal.Addressed;
+import dev.tidewater.engine.journal.RecordPart;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.Case;
@@ -43,4 +44,15 @@ public sealed interface ControlRecord {
     /** Means nothing. A standby appends it to learn whether the log would have taken a leader's record. */
     @Case(3)
     record Probe() implements ControlRecord {}
+
+    /**
+     * Part of a batch that the topic would not take whole.
+     *
+     * @param writer the leader's generation
+     */
+    @Case(460)
+    record Part(
+            @Field(1) long writer,
+            @Field(2) long address,
+            @Field(3) RecordPart.Piece piece) implements ControlRecord, RecordPart {}
 }

@@ -57,7 +57,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private final Ports ports;
     private final Settings settings;
     private final Partition log;
-    private final boolean trimmed;
+    private final long startOffset;
     private final Obstacle obstacle;
     private final Heir heir;
     private final Consumer<Optional<String>> onTrouble;
@@ -69,6 +69,10 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
     private long generation = NONE;
     private long nextNumber;
+
+    /** Whether the log starts with a part of a record whose other parts are yet to be read. */
+    private boolean awaitsHead;
+
     private Optional<Address> leader = Optional.empty();
 
     /** Unlike the next, trouble with the log does not reset it. */
@@ -89,7 +93,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
             Ports ports,
             Settings settings,
             Partition log,
-            boolean trimmed,
+            long startOffset,
             Obstacle obstacle,
             Heir heir,
             Consumer<Optional<String>> onTrouble) {
@@ -97,7 +101,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         this.ports = ports;
         this.settings = settings;
         this.log = log;
-        this.trimmed = trimmed;
+        this.startOffset = startOffset;
         this.obstacle = obstacle;
         this.heir = heir;
         heir.unanswered().follow(state);
@@ -133,13 +137,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                                             ControlRecord.FORMAT,
                                             extent.start(),
                                             new Standby(
-                                                    ports,
-                                                    settings,
-                                                    log,
-                                                    extent.start() > 0,
-                                                    obstacle,
-                                                    heir,
-                                                    onTrouble))));
+                                                    ports, settings, log, extent.start(), obstacle, heir, onTrouble))));
         }));
     }
 
@@ -156,7 +154,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     public boolean onRecord(long offset, ControlRecord record) {
         switch (record) {
             case ControlRecord.Claim(Address claimant) -> {
-                if (trimmed && generation == NONE) {
+                if (startOffset > 0 && generation == NONE) {
                     return refuse(HEADLESS);
                 }
                 generation = offset;
@@ -169,7 +167,16 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
             }
 
             case ControlRecord.Probe _ -> {}
+            case ControlRecord.Part part -> {
+                awaitsHead |= offset == startOffset;
+                if (part.writer() == generation) {
+                    waitAfresh();
+                }
+            }
+            // What lies among the parts of a record that counted is a late copy, or a deposed leader's.
+            case ControlRecord.Batch _ when awaitsHead && offset > startOffset -> {}
             case ControlRecord.Batch batch -> {
+                awaitsHead = false;
                 return replay(batch);
             }
         }
@@ -178,6 +185,9 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
     @Override
     public boolean onProgress(long nextOffset, long endOffset) {
+        if (awaitsHead) {
+            return nextOffset < endOffset || refuse(HEADLESS);
+        }
         boolean hasReadItsClaim = claimOffset != NONE && nextOffset > claimOffset;
         if (hasReadItsClaim || nextOffset >= endOffset) {
             unfitness = heir.obstacleIn(state);

@@ -197,6 +197,10 @@ public final class ControlRecovery {
             if (record instanceof JournalRecord.Fence(Term term)) {
                 fenced.add(term);
                 unfenced.remove(term);
+            } else if (record instanceof JournalRecord.Part part && !fenced.contains(part.term())) {
+                if (!copy.hasEnded(part.term())) {
+                    unfenced.put(part.term(), index);
+                }
             } else if (record instanceof JournalRecord.Commit commit && !fenced.contains(commit.term())) {
                 if (!copy.hasEnded(commit.term())) {
                     unfenced.put(commit.term(), index);

@@ -94,6 +94,10 @@ public final class Committer {
                 record -> record instanceof Commit commit
                         && commit.term().equals(admission.term())
                         && commit.number() == counted);
+        journal.allowParts(
+                admission.term().number(),
+                context.features()::level,
+                piece -> new JournalRecord.Part(admission.term(), journal.address(), piece));
         this.restatements = new Restatements(context, ranges.values());
         this.recoveryPoints = new RecoveryPoints(loop, settings, new RecoveryPoint(1, admission.startOffset()));
         this.scheduler = new CommitScheduler(settings.commitInterval(), draft.feedsAStage(), loop.nanos());
@@ -114,9 +118,12 @@ public final class Committer {
 
     /** A later term is given the journal only after this one's fence, which may lie where a lost commit did, and have been trimmed. */
     private static boolean showsFence(JournalRecord record, Term term) {
-        return record instanceof Commit commit
-                ? commit.term().compareTo(term) > 0
-                : record.equals(new JournalRecord.Fence(term));
+        return switch (record) {
+            case Commit commit -> commit.term().compareTo(term) > 0;
+            case JournalRecord.Part part -> part.term().compareTo(term) > 0;
+            case JournalRecord.Fence fence -> fence.term().equals(term);
+            case JournalRecord.Probe _ -> false;
+        };
     }
 
     public TermOutputs outputs() {

@@ -98,16 +98,23 @@ public final class JournalReplay {
         CommitSequence commits = new CommitSequence(first.term(), first.firstCommit(), ports.witness());
         Partition journal = new Partition(topics.journal(), first.journal(), journalId);
         goOn(wants, journal, first.seekOffset(), new LogScan.Visitor<>() {
+            /** The scan cannot rest then, since the next one would lack the parts that this one has read. */
+            private boolean isAmongParts;
+
             @Override
             public boolean onRecord(long offset, JournalRecord record) {
                 wants.removeIf(Want::isGivenUp);
-                commits.accept(record).ifPresent(commit -> wants.removeIf(want -> take(want, commit)));
+                isAmongParts |= record instanceof JournalRecord.Part;
+                commits.accept(record).ifPresent(commit -> {
+                    isAmongParts = false;
+                    wants.removeIf(want -> take(want, commit));
+                });
                 return !wants.isEmpty();
             }
 
             @Override
             public boolean onProgress(long nextOffset, long endOffset) {
-                if (wants.stream().anyMatch(Want::mayGrow)) {
+                if (isAmongParts || wants.stream().anyMatch(Want::mayGrow)) {
                     return true;
                 }
                 goOn(wants, journal, nextOffset, this);

@@ -67,6 +67,7 @@ public final class LogBounds implements AutoCloseable {
                 && kept.stream().allMatch(record -> switch (record) {
                     case JournalRecord.Commit commit -> commit.term().compareTo(fenced) <= 0;
                     case JournalRecord.Fence(Term term) -> term.compareTo(fenced) <= 0;
+                    case JournalRecord.Part part -> part.term().compareTo(fenced) <= 0;
                     case JournalRecord.Probe _ -> true;
                 });
     }

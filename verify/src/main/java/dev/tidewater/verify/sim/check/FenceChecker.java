@@ -9,14 +9,15 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.WholeRecords;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Coverage;
+import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Violation;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ public final class FenceChecker implements SimPartition.Observer {
         long firstFence = -1;
         int commitsBeforeFence;
         boolean wroteAfterFence;
+        boolean wasFencedAmongParts;
 
         Life(Admission admission) {
             this.admission = admission;
@@ -44,6 +46,8 @@ public final class FenceChecker implements SimPartition.Observer {
     private final Coverage coverage;
     private final OwnershipChecker ownership;
     private final LevelChecker levels = new LevelChecker();
+    private final WholeRecords<ControlRecord> controlRecords = new WholeRecords<>(ControlRecord.FORMAT);
+    private final WholeRecords<JournalRecord> journalRecords = new WholeRecords<>(JournalRecord.FORMAT);
     private final Map<Term, Life> lives = new HashMap<>();
     private final Map<Integer, Life> lastInJournal = new HashMap<>();
     private Consumer<ControlEvent> listener = _ -> {};
@@ -57,16 +61,23 @@ public final class FenceChecker implements SimPartition.Observer {
 
     @Override
     public void onReplicated(Partition partition, long offset, Entry entry) {
-        byte[] bytes = Objects.requireNonNullElse(entry.value(), new byte[0]);
         if (partition.topic().equals(Cluster.TOPICS.control())) {
-            ControlRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).ifPresent(record -> onControl(offset, record));
+            controlRecords.add(partition, entry).ifPresent(found -> {
+                noteIf(found.wasInParts(), PartSituation.DECISIONS_IN_PARTS);
+                onControl(offset, found.record());
+            });
         } else if (partition.topic().equals(Cluster.TOPICS.journal())) {
-            JournalRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).ifPresent(record -> {
-                switch (record) {
-                    case JournalRecord.Commit commit ->
-                        onCommit(partition.index(), offset, commit, Arrays.hashCode(bytes));
+            journalRecords.add(partition, entry).ifPresent(found -> {
+                switch (found.record()) {
+                    case JournalRecord.Commit commit -> {
+                        onCommit(partition.index(), offset, commit, Arrays.hashCode(found.bytes()));
+                        noteIf(found.wasInParts(), PartSituation.COMMIT_IN_PARTS);
+                        noteIf(
+                                found.wasInParts() && life(commit.term()).wasFencedAmongParts,
+                                PartSituation.COMMIT_COMPLETED_AFTER_FENCE);
+                    }
                     case JournalRecord.Fence(Term term) -> onFence(term, offset);
-                    case JournalRecord.Probe _ -> {}
+                    case JournalRecord.Probe _, JournalRecord.Part _ -> {}
                 }
             });
         }
@@ -97,9 +108,15 @@ public final class FenceChecker implements SimPartition.Observer {
         return life.firstFence < 0 ? Long.MAX_VALUE : life.firstFence;
     }
 
+    private void noteIf(boolean happened, PartSituation situation) {
+        if (happened) {
+            coverage.reached(situation);
+        }
+    }
+
     private void onControl(long offset, ControlRecord record) {
         switch (record) {
-            case ControlRecord.Probe _ -> {}
+            case ControlRecord.Probe _, ControlRecord.Part _ -> {}
             case ControlRecord.Claim claim -> {
                 LOG.debug("control log at {}: {}", offset, claim);
                 generation = offset;
@@ -142,6 +159,7 @@ public final class FenceChecker implements SimPartition.Observer {
         LOG.debug("fence for {} at {}", term, offset);
         if (life.firstFence < 0) {
             life.firstFence = offset;
+            life.wasFencedAmongParts = journalRecords.isAmongPartsOf(term.number());
             life.commitsBeforeFence = life.commitHashes.size();
             ownership.onFence(term);
         } else {

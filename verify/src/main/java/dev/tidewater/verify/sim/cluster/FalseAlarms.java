@@ -13,6 +13,7 @@ import dev.tidewater.verify.sim.world.Violation;
 /** No leader says that an output or a journal has lost its tail unless it has. A simulated operator would just accept that. */
 final class FalseAlarms implements SimPartition.Observer {
     private final SimKafka kafka;
+    private final WholeRecords<ControlRecord> records = new WholeRecords<>(ControlRecord.FORMAT);
 
     FalseAlarms(SimKafka kafka) {
         this.kafka = kafka;
@@ -20,10 +21,8 @@ final class FalseAlarms implements SimPartition.Observer {
 
     @Override
     public void onReplicated(Partition partition, long offset, Entry entry) {
-        byte[] bytes = entry.value();
         if (partition.topic().equals(Cluster.TOPICS.control())
-                && bytes != null
-                && ControlRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).orElse(null)
+                && records.add(partition, entry).map(WholeRecords.Found::record).orElse(null)
                         instanceof ControlRecord.Batch batch) {
             batch.events().stream().filter(this::isFalseAlarm).forEach(event -> {
                 throw new Violation("P5", "Kafka has lost no such thing, but the control log says " + event);

@@ -134,7 +134,7 @@ public final class SimKafka {
         };
     }
 
-    /** Only published batches are held to it. */
+    /** What clients of the simulation produce is not held to it. */
     public void setMaxMessageBytes(String topic, int bytes) {
         maxMessageBytes.put(topic, bytes);
     }
@@ -163,6 +163,11 @@ public final class SimKafka {
 
     boolean isKnownOffline(String topic) {
         return knownOffline.contains(topic);
+    }
+
+    /** A job's own topics take any record, until they are given a limit. */
+    boolean takesAppendOf(String topic, int bytes) {
+        return bytes <= maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE);
     }
 
     int maxMessageBytes(String topic) {

@@ -142,6 +142,10 @@ public final class SimLog implements Log {
             then.accept(result);
         };
         call(partition, settingTheClock, (leader, answer) -> {
+            if (!kafka.takesAppendOf(partition.topic(), record.length)) {
+                answer.accept(Result.failed(Result.Fault.BATCH_REFUSED, "the record is too large for " + partition));
+                return;
+            }
             stampMillis[0] = leader.nowMillis();
             leader.write(SimPartition.NO_PRODUCER, 0, entries, stampMillis[0], answer);
         });
