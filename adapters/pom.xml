@@ -105,6 +105,13 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <!-- Kafka's OAUTHBEARER login needs it, and kafka-clients does not declare it. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.tidewater</groupId>
       <artifactId>tidewater-engine</artifactId>
       <version>${project.version}</version>

@@ -1,5 +1,7 @@
 package dev.tidewater.node;
 
+import java.security.Security;
+import java.util.Optional;
 import dev.tidewater.node.cli.Commands;
 
 /** The entry point of nodes and operator commands. */
@@ -7,6 +9,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // The JDK's java.security file would override the option in conf/common.options.
+        Optional.ofNullable(System.getProperty("sun.net.inetaddr.negative.ttl"))
+                .ifPresent(seconds -> Security.setProperty("networkaddress.cache.negative.ttl", seconds));
         System.exit(Commands.execute(args));
     }
 }

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
-import java.util.stream.Stream;
 
 /** Packs a job that is among the tests' classes as a user would. */
 final class JobJar {
@@ -18,15 +17,26 @@ final class JobJar {
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
             out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
             out.write(job.getName().getBytes(UTF_8));
-            for (Class<?> type : Stream.concat(Stream.of(job.getNestMembers()), Stream.of(libraries))
-                    .toList()) {
-                String name = type.getName().replace('.', '/') + ".class";
-                out.putNextEntry(new JarEntry(name));
-                try (var in = type.getResourceAsStream("/" + name)) {
-                    in.transferTo(out);
-                }
-            }
+            add(out, job.getNestMembers());
+            add(out, libraries);
         }
         return jar;
+    }
+
+    /** A jar that holds no job. */
+    static void writeClasses(Path jar, Class<?>... types) throws IOException {
+        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
+            add(out, types);
+        }
+    }
+
+    private static void add(JarOutputStream out, Class<?>... types) throws IOException {
+        for (Class<?> type : types) {
+            String name = type.getName().replace('.', '/') + ".class";
+            out.putNextEntry(new JarEntry(name));
+            try (var in = type.getResourceAsStream("/" + name)) {
+                in.transferTo(out);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import java.util.concurrent.CompletableFuture;
 import dev.tidewater.engine.port.Result;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +29,13 @@ final class Answers {
             case Result.Ok<A> ok -> next.apply(ok.value());
             case Result.Failed<A> failed -> Result.failed(failed.fault(), failed.detail());
         };
+    }
+
+    /** Blocks until a call has been answered. It is for a command, never for a loop. */
+    static <T> Result<T> await(Consumer<Consumer<Result<T>>> call) {
+        CompletableFuture<Result<T>> answer = new CompletableFuture<>();
+        call.accept(answer::complete);
+        return answer.join();
     }
 
     static <T> Result<T> unavailable(String detail) {

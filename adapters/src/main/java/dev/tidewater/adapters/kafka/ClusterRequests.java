@@ -1,5 +1,9 @@
 package dev.tidewater.adapters.kafka;
 
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.protocol.ApiKeys;
+import java.util.stream.Stream;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
 import java.util.List;
@@ -69,6 +73,26 @@ final class ClusterRequests {
                 Connections.TIMEOUT_MILLIS,
                 CreatePartitionsResponse.class,
                 answer);
+    }
+
+    /** Those that a job makes and that not every service which speaks Kafka's protocol has. */
+    void findMissingRequests(Consumer<Result<List<String>>> then) {
+        connections.send(
+                brokers.any(),
+                Lane.QUERY,
+                new ApiVersionsRequest.Builder(),
+                Connections.TIMEOUT_MILLIS,
+                ApiVersionsResponse.class,
+                result -> then.accept(result.map(response -> Stream.of(
+                                ApiKeys.CREATE_PARTITIONS,
+                                ApiKeys.DELETE_RECORDS,
+                                ApiKeys.DESCRIBE_CONFIGS,
+                                ApiKeys.DESCRIBE_PRODUCERS,
+                                ApiKeys.INIT_PRODUCER_ID,
+                                ApiKeys.OFFSET_FOR_LEADER_EPOCH)
+                        .filter(key -> response.apiVersion(key.id) == null)
+                        .map(key -> key.name)
+                        .toList())));
     }
 
     void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {

@@ -234,6 +234,19 @@ public final class KafkaLog implements Log, AutoCloseable {
         }));
     }
 
+    /** See {@link OutputGuards#preview}, whose {@code onChange} runs on the I/O thread. */
+    void previewGuard(String topic, boolean mayChange, Consumer<String> onChange, Consumer<Result<Optional<String>>> then) {
+        io.submit(() -> guards.preview(topic, mayChange, onChange, io.onLoop(then)));
+    }
+
+    void checkExpiry(Consumer<Result<Optional<String>>> then) {
+        io.submit(() -> guards.checkExpiry(io.onLoop(then)));
+    }
+
+    void findMissingRequests(Consumer<Result<List<String>>> then) {
+        io.submit(() -> cluster.findMissingRequests(io.onLoop(then)));
+    }
+
     @Override
     public void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
         io.submit(() -> guards.checkFutureStamps(topic, mostAhead, io.onLoop(then)));

@@ -1,5 +1,17 @@
 package dev.tidewater.adapters.kafka;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
@@ -103,13 +115,25 @@ public final class KafkaTopics implements AutoCloseable {
      *
      * @param settings by topic, as {@link JobTopicSettings} gives them
      * @param askedReplicas the operator's choice, if there is one
+     * @return what the operator should know, although the job can run
      */
-    public void createMissing(
+    public List<String> createMissing(
             Topics topics,
             List<String> jobTopics,
             Map<String, Map<String, String>> settings,
             int partitions,
             OptionalInt askedReplicas) {
+        Map<NewTopic, TopicPlan> plans = planMissing(topics, jobTopics, settings, partitions, askedReplicas);
+        require(plans.values().stream().flatMap(plan -> plan.objections().stream()).toList());
+        if (!plans.isEmpty()) {
+            create(plans.entrySet().stream().map(each -> like(each.getKey(), each.getValue().asked())).toList());
+        }
+        return Stream.concat(plans.values().stream().flatMap(plan -> plan.notes().stream()), requirePresent(topics, jobTopics).stream()).toList();
+    }
+
+    /** For each topic that does not exist, what Kafka would make of a request for it. It creates nothing. */
+    Map<NewTopic, TopicPlan> planMissing(
+            Topics topics, List<String> jobTopics, Map<String, Map<String, String>> jobSettings, int partitions, OptionalInt askedReplicas) {
         Map<String, Integer> missing = new LinkedHashMap<>();
         missing.put(topics.control(), 1);
         missing.put(topics.journal(), FIRST_JOURNAL_PARTITIONS);
@@ -117,40 +141,91 @@ public final class KafkaTopics implements AutoCloseable {
         // Asking only for what is missing needs no right to create topics when nothing is.
         existing.addAll(await("list its topics", admin.listTopics().names()));
         missing.keySet().removeAll(existing);
-        if (!missing.isEmpty()) {
-            create(
-                    topics,
-                    missing,
-                    settings,
-                    askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS));
-            existing.addAll(missing.keySet());
+        if (missing.isEmpty()) {
+            return Map.of();
         }
-        requirePresent(topics, jobTopics);
-    }
-
-    private void create(
-            Topics topics,
-            Map<String, Integer> partitions,
-            Map<String, Map<String, String>> jobSettings,
-            int replicas) {
+        int replicas = askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS);
         List<NewTopic> wanted = new ArrayList<>();
-        partitions.forEach((name, count) -> {
+        missing.forEach((name, count) -> {
             Map<String, String> settings = new HashMap<>(TopicSettings.forNewTopic(topics.useOf(name), replicas));
             settings.putAll(jobSettings.getOrDefault(name, Map.of()));
             wanted.add(new NewTopic(name, count, (short) replicas).configs(settings));
         });
-        admin.createTopics(wanted).values().forEach((name, created) -> {
-            try {
-                await("create topic " + name, created);
-            } catch (KafkaSetupException e) {
-                if (e.getCause() instanceof InvalidReplicationFactorException cause) {
-                    throw tooFewBrokers(replicas, cause);
-                }
-                if (!(e.getCause() instanceof TopicExistsException)) {
-                    throw e;
-                }
+        CreateTopicsResult first = validate(wanted);
+        Map<NewTopic, TopicPlan> plans = new LinkedHashMap<>();
+        wanted.forEach(topic -> plans.put(topic, plan(topic, topics.useOf(topic.name()), first)));
+        return plans;
+    }
+
+    private TopicPlan plan(NewTopic topic, TopicUse use, CreateTopicsResult first) {
+        try {
+            return TopicPlan.negotiate(
+                    topic.name(),
+                    use,
+                    topic.replicationFactor(),
+                    topic.configs(),
+                    answerFor(topic, first),
+                    settings -> answerFor(topic, validate(List.of(like(topic, settings)))));
+        } catch (KafkaSetupException e) {
+            if (e.getCause() instanceof AuthorizationException || e.getCause() instanceof InvalidTopicException) {
+                return TopicPlan.refused(String.valueOf(e.getMessage()));
             }
-        });
+            throw e;
+        }
+    }
+
+    private CreateTopicsResult validate(List<NewTopic> topics) {
+        return admin.createTopics(topics, new CreateTopicsOptions().validateOnly(true));
+    }
+
+    private static NewTopic like(NewTopic topic, Map<String, String> settings) {
+        return new NewTopic(topic.name(), topic.numPartitions(), topic.replicationFactor()).configs(Map.copyOf(settings));
+    }
+
+    private TopicPlan.Answer answerFor(NewTopic topic, CreateTopicsResult result) {
+        try {
+            awaitCreation(topic, result);
+        } catch (KafkaSetupException e) {
+            if (isRefusedSetting(e.getCause())) {
+                return new TopicPlan.Answer.Refused(String.valueOf(e.getCause().getMessage()));
+            }
+            throw e;
+        }
+        // It has no settings to tell if somebody else has just created the topic, or this client may not read them.
+        return new TopicPlan.Answer.Allowed(result.config(topic.name())
+                .toCompletionStage()
+                .thenApply(KafkaTopics::valuesOf)
+                .exceptionally(_ -> Map.of())
+                .toCompletableFuture()
+                .join());
+    }
+
+    /** Services differ in which error they give. */
+    private static boolean isRefusedSetting(@Nullable Throwable cause) {
+        return cause instanceof PolicyViolationException
+                || cause instanceof InvalidRequestException
+                || (cause != null && cause.getClass() == InvalidConfigurationException.class);
+    }
+
+    private void create(List<NewTopic> wanted) {
+        CreateTopicsResult result = admin.createTopics(wanted);
+        for (NewTopic topic : wanted) {
+            awaitCreation(topic, result);
+            existing.add(topic.name());
+        }
+    }
+
+    private void awaitCreation(NewTopic topic, CreateTopicsResult result) {
+        try {
+            await("create topic " + topic.name(), Objects.requireNonNull(result.values().get(topic.name())));
+        } catch (KafkaSetupException e) {
+            if (e.getCause() instanceof InvalidReplicationFactorException cause) {
+                throw tooFewBrokers(topic.replicationFactor(), cause);
+            }
+            if (!(e.getCause() instanceof TopicExistsException)) {
+                throw e;
+            }
+        }
     }
 
     private KafkaSetupException tooFewBrokers(int replicas, InvalidReplicationFactorException cause) {
@@ -161,23 +236,43 @@ public final class KafkaTopics implements AutoCloseable {
                 cause);
     }
 
-    /** Checks that every topic exists, and that the job's own are set up to keep what they acknowledge. */
-    public void requirePresent(Topics topics, List<String> jobTopics) {
+    /** Checks that every topic exists, and that the job's own are set up to keep what they acknowledge. Returns any caveats. */
+    public List<String> requirePresent(Topics topics, List<String> jobTopics) {
         jobTopics.forEach(this::describe);
-        Stream.concat(Stream.of(topics.control(), topics.journal()), jobTopics.stream())
-                .filter(name -> topics.useOf(name) != TopicUse.EXTERNAL)
-                .forEach(name -> requireSafe(name, topics.useOf(name)));
+        List<String> objections = new ArrayList<>();
+        List<String> caveats = new ArrayList<>();
+        for (String name : Stream.concat(Stream.of(topics.control(), topics.journal()), jobTopics.stream()).toList()) {
+            TopicUse use = topics.useOf(name);
+            if (use != TopicUse.EXTERNAL) {
+                Map<String, String> settings = settingsOf(name);
+                findUnsafe(name, use, settings).ifPresent(objections::add);
+                TopicSettings.caveat(name, use, settings).ifPresent(caveats::add);
+            }
+        }
+        require(objections);
+        return caveats;
     }
 
-    private void requireSafe(String name, TopicUse use) {
+    Optional<String> findUnsafe(String name, TopicUse use, Map<String, String> settings) {
         int replicas = describe(name).partitions().stream()
                 .mapToInt(partition -> partition.replicas().size())
                 .min()
                 .orElse(1);
-        List<String> corrections = TopicSettings.corrections(use, settingsOf(name), replicas);
-        if (!corrections.isEmpty()) {
-            throw new KafkaSetupException("The job cannot start: " + Topics.unsafe(name, corrections));
+        List<String> corrections = TopicSettings.corrections(use, settings, replicas);
+        return corrections.isEmpty() ? Optional.empty() : Optional.of(Topics.unsafe(name, corrections));
+    }
+
+    private static void require(List<String> objections) {
+        if (!objections.isEmpty()) {
+            throw new KafkaSetupException("The job cannot start: " + String.join("; ", objections));
         }
+    }
+
+    /** What this client may do with a topic, if Kafka tells. */
+    Optional<Set<AclOperation>> rightsOn(String name) {
+        DescribeTopicsOptions withRights = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+        return Optional.ofNullable(awaitTopic(name, () -> admin.describeTopics(List.of(name), withRights).allTopicNames().thenApply(all -> all.get(name)))
+                .authorizedOperations());
     }
 
     /** What must be done about each of these topics that takes timestamps further ahead, if this client may read its settings. */
@@ -208,8 +303,11 @@ public final class KafkaTopics implements AutoCloseable {
 
     Map<String, String> settingsOf(String name) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
-        Config config = awaitTopic(
-                name, () -> admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource)));
+        return valuesOf(awaitTopic(
+                name, () -> admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource))));
+    }
+
+    private static Map<String, String> valuesOf(Config config) {
         Map<String, String> settings = new HashMap<>();
         config.entries().forEach(entry -> settings.put(entry.name(), entry.value()));
         return settings;

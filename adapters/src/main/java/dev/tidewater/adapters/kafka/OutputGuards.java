@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
@@ -65,11 +67,19 @@ final class OutputGuards {
 
     private static final String WHY = "could take a delayed batch twice";
 
+    /** What to do about a topic whose limit is too high. */
+    private interface Remedy {
+        void apply(Endpoint broker, String topic, long wantedMillis, Consumer<Result<Optional<String>>> then);
+    }
+
     private final Brokers brokers;
     private final Connections connections;
 
     /** By broker id, for the live brokers that have told it. */
     private final Map<Integer, Long> expiryMillis = new HashMap<>();
+
+    /** The topics that it has said it will change, so that a change which Kafka keeps refusing is logged once. */
+    private final Set<String> announced = new HashSet<>();
 
     /** What the operator says it is, for a job that the brokers do not tell. */
     private final Optional<Long> statedExpiryMillis;
@@ -91,6 +101,17 @@ final class OutputGuards {
     }
 
     void guard(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+        examine(topic, mayChange ? this::changeLimit : OutputGuards::askOperator, then);
+    }
+
+    /** Answers as {@link #guard} would, and changes nothing. If that would change the topic, {@code onChange} is first told how. */
+    void preview(String topic, boolean mayChange, Consumer<String> onChange, Consumer<Result<Optional<String>>> then) {
+        Remedy rehearsal = (broker, _, millis, answer) ->
+                setLimit(broker, topic, millis, true, () -> onChange.accept(describeChange(topic, millis)), answer);
+        examine(topic, mayChange ? rehearsal : OutputGuards::askOperator, then);
+    }
+
+    private void examine(String topic, Remedy remedy, Consumer<Result<Optional<String>>> then) {
         Endpoint broker = brokers.any();
         List<String> names = List.of(MESSAGE_TIMESTAMP_TYPE_CONFIG, MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG);
         learnExpiry(
@@ -102,7 +123,7 @@ final class OutputGuards {
                                 ConfigResource.Type.TOPIC,
                                 topic,
                                 names,
-                                Answers.onOk(then, found -> judge(broker, found, mayChange, then)))));
+                                Answers.onOk(then, found -> judge(broker, found, remedy, then)))));
     }
 
     /** The shortest time for which this broker, or another that has told it, remembers a producer. It is empty if nobody will tell. */
@@ -178,8 +199,22 @@ final class OutputGuards {
         return expiryMillis.values().stream().min(Long::compare).or(() -> statedExpiryMillis);
     }
 
+    /** What keeps every output from being guarded, whatever its settings. */
+    void checkExpiry(Consumer<Result<Optional<String>>> then) {
+        learnExpiry(brokers.any(), result -> then.accept(result.map(_ -> remedyForExpiry().map(remedy -> "an output " + WHY + "; " + remedy))));
+    }
+
+    private Optional<String> remedyForExpiry() {
+        if (knownExpiryMillis().isEmpty()) {
+            return Optional.of("give the job's Kafka user DescribeConfigs on the cluster, or copy the brokers' " + EXPIRY
+                    + " into every node's --kafka-config");
+        }
+        return knownExpiryMillis().filter(millis -> millis < LEAST_EXPIRY_MILLIS)
+                .map(_ -> "raise the brokers' " + EXPIRY + " to at least " + LEAST_EXPIRY_MILLIS);
+    }
+
     private void judge(
-            Endpoint broker, DescribeConfigsResult found, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+            Endpoint broker, DescribeConfigsResult found, Remedy remedy, Consumer<Result<Optional<String>>> then) {
         String topic = found.resourceName();
         Errors error = Errors.forCode(found.errorCode());
         long mostMillis = knownExpiryMillis().orElse(0L) / LIMITS_PER_EXPIRY;
@@ -190,28 +225,42 @@ final class OutputGuards {
             then.accept(unguarded(topic, "give the job's Kafka user DescribeConfigs on it, so that it can tell"));
         } else if (error != Errors.NONE) {
             then.accept(Answers.failure("describe the settings of " + topic, error));
-        } else if (knownExpiryMillis().isEmpty()) {
-            then.accept(unguarded(
-                    topic,
-                    "give the job's Kafka user DescribeConfigs on the cluster, or copy the brokers' " + EXPIRY
-                            + " into every node's --kafka-config"));
-        } else if (mostMillis < LEAST_LIMIT_MILLIS) {
-            then.accept(unguarded(topic, "raise the brokers' " + EXPIRY + " to at least " + LEAST_EXPIRY_MILLIS));
+        } else if (remedyForExpiry().isPresent()) {
+            then.accept(unguarded(topic, remedyForExpiry().get()));
         } else if (valueOf(found, MESSAGE_TIMESTAMP_TYPE_CONFIG)
                 .equals(Optional.of(TimestampType.LOG_APPEND_TIME.name))) {
             then.accept(unguarded(
                     topic, "set " + MESSAGE_TIMESTAMP_TYPE_CONFIG + "=" + TimestampType.CREATE_TIME.name + " on it"));
         } else if (limit.isPresent() && limit.get() <= mostMillis) {
             then.accept(Result.ok(Optional.empty()));
-        } else if (mayChange) {
-            setLimit(broker, topic, wantedMillis, then);
         } else {
-            String setting = MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG + "=" + wantedMillis;
-            then.accept(unguarded(topic, "set " + setting + " on it, once its other producers have no older records"));
+            remedy.apply(broker, topic, wantedMillis, then);
         }
     }
 
-    private void setLimit(Endpoint broker, String topic, long millis, Consumer<Result<Optional<String>>> then) {
+    private static void askOperator(Endpoint broker, String topic, long millis, Consumer<Result<Optional<String>>> then) {
+        String setting = MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG + "=" + millis;
+        then.accept(unguarded(topic, "set " + setting + " on it, once its other producers have no older records"));
+    }
+
+    private void changeLimit(Endpoint broker, String topic, long millis, Consumer<Result<Optional<String>>> then) {
+        if (announced.add(topic)) {
+            LOG.warn("Changing a topic: {}", describeChange(topic, millis));
+        }
+        Runnable onChanged = () -> {
+            announced.remove(topic);
+            LOG.info("Set {}={} on topic {}, which {} without it", MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, millis, topic, WHY);
+        };
+        setLimit(broker, topic, millis, false, onChanged, then);
+    }
+
+    private static String describeChange(String topic, long millis) {
+        return ("the job will set %s=%d on topic %s, which %s without it."
+                        + " The topic then refuses older timestamps from its other producers too")
+                .formatted(MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, millis, topic, WHY);
+    }
+
+    private void setLimit(Endpoint broker, String topic, long millis, boolean onlyValidates, Runnable onAllowed, Consumer<Result<Optional<String>>> then) {
         AlterConfigsResource resource = new AlterConfigsResource()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName(topic);
@@ -220,14 +269,14 @@ final class OutputGuards {
                         .setName(MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG)
                         .setConfigOperation(AlterConfigOp.OpType.SET.id())
                         .setValue(Long.toString(millis)));
-        IncrementalAlterConfigsRequestData data = new IncrementalAlterConfigsRequestData();
+        IncrementalAlterConfigsRequestData data = new IncrementalAlterConfigsRequestData().setValidateOnly(onlyValidates);
         data.resources().add(resource);
         String setting = MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG + "=" + millis;
         Consumer<Result<IncrementalAlterConfigsResponse>> answer = Answers.onOk(then, response -> {
             Errors error = Errors.forCode(response.data().responses().getFirst().errorCode());
             switch (error) {
                 case NONE -> {
-                    LOG.info("Set {} on topic {}, which {} without it", setting, topic, WHY);
+                    onAllowed.run();
                     then.accept(Result.ok(Optional.empty()));
                 }
                 case TOPIC_AUTHORIZATION_FAILED, POLICY_VIOLATION, INVALID_CONFIG ->

@@ -1,5 +1,8 @@
 package dev.tidewater.adapters.kafka;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.Optional;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
@@ -24,6 +27,18 @@ final class TopicSettings {
 
     private static final String FOR_EVER = "-1";
 
+    /** A running job keeps minutes of its journal and its control log. A stopped one is lost once they expire. */
+    private static final Duration LEAST_RETENTION = Duration.ofDays(30);
+
+    /** Records go in parts of under this size. Smaller ones would work, but slowly. */
+    private static final int LEAST_MESSAGE_BYTES = 1_000_000;
+
+    /** What to ask for in turn, where a service's rules refuse the first choice. */
+    private static final Map<String, List<String>> SECOND_CHOICES = Map.of(
+            TopicConfig.MAX_MESSAGE_BYTES_CONFIG, numbers(8 << 20, 4 << 20, 2 << 20, 1 << 20),
+            TopicConfig.SEGMENT_BYTES_CONFIG, numbers(64 << 20, 128 << 20, 256 << 20),
+            TopicConfig.RETENTION_MS_CONFIG, numbers(Duration.ofDays(365).toMillis(), Duration.ofDays(90).toMillis(), LEAST_RETENTION.toMillis()));
+
     private TopicSettings() {}
 
     static Map<String, String> forNewTopic(TopicUse use, int replicas) {
@@ -37,7 +52,27 @@ final class TopicSettings {
             settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
         }
         settings.putAll(needed(use, replicas));
+        if (use == TopicUse.COMMITS) {
+            settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_RECORD_BYTES));
+            settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+        }
         return settings;
+    }
+
+    /** The values to ask for, best first. */
+    static List<String> choicesFor(String name, String wanted) {
+        Stream<String> others = SECOND_CHOICES.getOrDefault(name, List.of()).stream()
+                .filter(other -> !name.equals(TopicConfig.MAX_MESSAGE_BYTES_CONFIG) || Long.parseLong(other) < Long.parseLong(wanted));
+        return Stream.concat(Stream.of(wanted), others).toList();
+    }
+
+    /** What an operator should know of a topic that is safe to run on. */
+    static Optional<String> caveat(String topic, TopicUse use, Map<String, String> actual) {
+        String retention = actual.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
+        return use == TopicUse.COMMITS && !retention.equals(FOR_EVER) && willDo(TopicConfig.RETENTION_MS_CONFIG, retention, FOR_EVER)
+                ? Optional.of("topic %s keeps records for %d days, and a job that is stopped for longer loses its state; take a savepoint before such a stop"
+                        .formatted(topic, Duration.ofMillis(Long.parseLong(retention)).toDays()))
+                : Optional.empty();
     }
 
     /** The changes, as {@code name=value}, without which a topic could lose or refuse what the job relies on. */
@@ -72,14 +107,17 @@ final class TopicSettings {
             settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
         }
         if (use == TopicUse.COMMITS) {
-            settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_RECORD_BYTES));
+            settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(LEAST_MESSAGE_BYTES));
             settings.put(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
             settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
-            settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
             // So that a node's clock cannot get its records refused, and the answers tell it the brokers' time.
             settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TimestampType.LOG_APPEND_TIME.name);
         }
         return settings;
+    }
+
+    private static List<String> numbers(long... values) {
+        return LongStream.of(values).mapToObj(Long::toString).toList();
     }
 
     private static String minInSync(int replicas) {
@@ -88,7 +126,7 @@ final class TopicSettings {
 
     private static boolean willDo(String name, String actual, String wanted) {
         return switch (name) {
-            case TopicConfig.SEGMENT_BYTES_CONFIG -> Long.parseLong(actual) >= Topics.MAX_RECORD_BYTES;
+            case TopicConfig.RETENTION_MS_CONFIG -> actual.equals(FOR_EVER) || Long.parseLong(actual) >= LEAST_RETENTION.toMillis();
             case TopicConfig.MAX_MESSAGE_BYTES_CONFIG, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG ->
                 Long.parseLong(actual) >= Long.parseLong(wanted);
             default -> actual.equals(wanted);

@@ -136,7 +136,7 @@ class KafkaTopicsIT {
         "retention.ms, 604800000, -1",
         "message.timestamp.type, CreateTime, LogAppendTime",
         "retention.bytes, 1000000000, -1",
-        "max.message.bytes, 1048576, 17825792",
+        "max.message.bytes, 999999, 1000000",
         "unclean.leader.election.enable, true, false"
     })
     void refusesAJournalThatCouldLoseCommits(String name, String unsafe, String safe) {

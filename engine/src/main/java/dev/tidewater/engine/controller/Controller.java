@@ -70,7 +70,7 @@ public final class Controller {
     private Controller(
             Ports ports,
             Settings settings,
-            String jobName,
+            Topics topics,
             Job job,
             List<Address> controllers,
             Optional<Origin> origin,
@@ -83,12 +83,12 @@ public final class Controller {
         this.origin = origin;
         this.ports = ports;
         this.settings = settings;
-        this.topics = new Topics(jobName);
+        this.topics = topics;
         this.job = job.requireWhole();
         this.ownCode = new OwnCode(job, topics, levels.supported());
         this.scaling = scaling;
         this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
-        this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
+        this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, topics.job());
         this.unreached = new UnreachedPartitions(ports, settings);
         this.roster = new StandbyRoster(ports, settings);
         this.obstacle = new Obstacle(ports.loop());
@@ -119,8 +119,12 @@ public final class Controller {
             Scaling scaling,
             Site site,
             ControllerLevels levels) {
+        return start(ports, settings, new Topics(jobName), job, controllers, origin, scaling, site, levels);
+    }
+
+    public static Controller start(Ports ports, Settings settings, Topics topics, Job job, List<Address> controllers, Optional<Origin> origin, Scaling scaling, Site site, ControllerLevels levels) {
         Controller controller =
-                new Controller(ports, settings, jobName, job, controllers, origin, scaling, site, levels);
+                new Controller(ports, settings, topics, job, controllers, origin, scaling, site, levels);
         OwnJob.watch(ports, settings, controller.topics, controller.exchange, () -> {});
         controller.standBy();
         controller.client.keepRoutesOf(controller.job);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.journal;
 
+import java.util.BitSet;
 import dev.tidewater.engine.journal.RecordSender.Placement;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -177,11 +178,11 @@ public final class FencedAppender<T> {
     }
 
     private void onPlaced(Placement own) {
-        if (own.first() < expectedOffset || own.overlaps()) {
+        if (own.first() < expectedOffset) {
             // It stays up, with its record in flight for good: its memory may be the last copy of the state.
             logLost = true;
             readBackProblem = Optional.of(
-                    "it had reached offset " + Math.max(expectedOffset, own.last()) + " and is back at " + own.first()
+                    "it had reached offset " + expectedOffset + " and is back at " + own.first()
                             + ". Either the topic was deleted and created again, or Kafka has lost records that it had acknowledged");
         } else if (hasBeenSilent()) {
             readBack(expectedOffset - 1, own);
@@ -212,14 +213,16 @@ public final class FencedAppender<T> {
     }
 
     private void countUnwritten() {
-        counted(new Placement(expectedOffset, expectedOffset, 1, false));
+        counted(new Placement(expectedOffset, expectedOffset, 1, true));
     }
 
     /** A scan that starts at the last part of a record cannot put it together. */
     private boolean isOfLastCounted(T record) {
-        return record instanceof RecordPart part
-                ? part.writer() == writer && part.piece().from() == lastExpectedOffset
-                : isLastCounted.test(record);
+        return record instanceof RecordPart ? isOwnPart(record, lastExpectedOffset) : isLastCounted.test(record);
+    }
+
+    private boolean isOwnPart(T record, long from) {
+        return record instanceof RecordPart part && part.writer() == writer && part.piece().from() == from;
     }
 
     private void counted(Placement own) {
@@ -247,6 +250,7 @@ public final class FencedAppender<T> {
      */
     private final class ReadBack implements LogScan.Visitor<T> {
         private final Placement own;
+        private final BitSet foundParts = new BitSet();
         private boolean seeksLast;
 
         /** The scan then goes on, since a fence may follow the record that has taken its place. */
@@ -265,13 +269,24 @@ public final class FencedAppender<T> {
             if (seeksLast && offset < expectedOffset && isOfLastCounted(record)) {
                 seeksLast = false;
             }
-            if (!seeksLast && (offset >= own.last() || own.fillsFrom(expectedOffset))) {
+            if (isOwnPart(record, expectedOffset) && ((RecordPart) record).piece().count() == own.parts()) {
+                foundParts.set(((RecordPart) record).piece().index());
+            }
+            boolean isAllThere = own.parts() == 1
+                    ? offset >= own.last() || own.fillsFrom(expectedOffset)
+                    : offset >= own.last() && foundParts.cardinality() == own.parts();
+            if (!seeksLast && isAllThere) {
                 counted(own);
                 return false;
             }
             if (isFence.test(record)) {
                 fenced();
                 return false;
+            }
+            if (!seeksLast && offset >= own.last()) {
+                logLost = true;
+                readBackProblem = Optional.of("part of this writer's record is missing before offset " + offset
+                        + ", so Kafka has lost records that it had acknowledged");
             }
             if (seeksLast) {
                 noteThatLastIsLost();
@@ -292,7 +307,7 @@ public final class FencedAppender<T> {
             }
             if (!seeksLast) {
                 fenced();
-            } else if (own.fillsFrom(expectedOffset)) {
+            } else if (own.parts() == 1 && own.fillsFrom(expectedOffset)) {
                 counted(own);
             } else {
                 readBack(expectedOffset, own);

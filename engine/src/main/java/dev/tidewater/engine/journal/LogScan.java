@@ -99,10 +99,12 @@ public final class LogScan<T> {
         if (!visitor.onRecord(offset, record)) {
             return false;
         }
-        Optional<PartAssembler.Whole> whole =
-                record instanceof RecordPart part ? parts.add(offset, part) : Optional.empty();
-        return whole.isEmpty()
-                || visitor.onRecord(
-                        whole.get().firstOffset(), format.decode(whole.get().bytes()));
+        if (!(record instanceof RecordPart part)) {
+            return true;
+        }
+        return parts.add(offset, part)
+                .flatMap(whole -> format.decodeIfOurs(whole.bytes(), 0, whole.bytes().length)
+                        .map(joined -> visitor.onRecord(whole.firstOffset(), joined)))
+                .orElse(true);
     }
 }

@@ -26,12 +26,13 @@ final class RecordSender {
      * Where the acknowledged copy of a record lies.
      *
      * @param parts 1 for a whole record
-     * @param overlaps whether two parts were given the same offset, so that Kafka has lost one
+     * @param isOfOneGo whether all parts were acknowledged at the first try, each with an offset of its own. If not, the log may have
+     *     lost a tail with some of them before it took the others
      */
-    record Placement(long first, long last, int parts, boolean overlaps) {
-        /** Whether it starts there, with no other record among its parts. */
+    record Placement(long first, long last, int parts, boolean isOfOneGo) {
+        /** Whether it surely starts there, with no other record among its parts. */
         boolean fillsFrom(long offset) {
-            return first == offset && last == first + parts - 1;
+            return isOfOneGo && first == offset && last == first + parts - 1;
         }
     }
 
@@ -55,6 +56,7 @@ final class RecordSender {
 
     private byte[] record = new byte[0];
     private long from;
+    private int rounds;
     private List<byte[]> parts = List.of();
     private long[] offsets = new long[0];
 
@@ -83,6 +85,7 @@ final class RecordSender {
         int[] missing = IntStream.range(0, offsets.length)
                 .filter(index -> offsets[index] == UNACKNOWLEDGED)
                 .toArray();
+        rounds++;
         Round round = new Round(missing.length, then);
         for (int index : missing) {
             ports.log().append(partition, parts.get(index), result -> round.onAnswer(index, result));
@@ -95,6 +98,7 @@ final class RecordSender {
         for (int index = 0; index < count; index++) {
             parts.add(count == 1 ? record : asPart.apply(new Piece(from, index, count, stretch(index, count))));
         }
+        rounds = 0;
         offsets = new long[count];
         Arrays.fill(offsets, UNACKNOWLEDGED);
     }
@@ -135,11 +139,10 @@ final class RecordSender {
 
     private Placement finish() {
         LongSummaryStatistics landed = Arrays.stream(offsets).summaryStatistics();
-        boolean overlaps =
-                offsets.length > 1 && Arrays.stream(offsets).distinct().count() < offsets.length;
+        boolean isOfOneGo = offsets.length == 1 || (rounds == 1 && Arrays.stream(offsets).distinct().count() == offsets.length);
         record = new byte[0];
         parts = List.of();
-        return new Placement(landed.getMin(), landed.getMax(), offsets.length, overlaps);
+        return new Placement(landed.getMin(), landed.getMax(), offsets.length, isOfOneGo);
     }
 
     private final class Round {

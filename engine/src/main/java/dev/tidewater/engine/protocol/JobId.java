@@ -20,12 +20,11 @@ public record JobId(@Field(1) String name, @Field(2) TopicId controlLog) {
         if (!name.equals(sender.name)) {
             return "runs the job " + name + ", not " + sender.name + "; check --controllers";
         }
-        String topic = new Topics(name).control();
         if (sender.controlLog.equals(TopicId.UNKNOWN)) {
-            return "does not answer a node that has not found the control log " + topic + " in Kafka";
+            return "does not answer a node that has not found the job's control log in Kafka; check --bootstrap and --topic-prefix";
         }
-        return "runs another job called " + name + ": its control log " + topic + " has the id " + controlLog + ", not "
+        return "runs another job called " + name + ": its control log has the id " + controlLog + ", not "
                 + sender.controlLog
-                + ". Either that topic was deleted and created again, or one of --bootstrap and --controllers is wrong";
+                + ". Either that topic was deleted and created again, or one of --bootstrap, --topic-prefix and --controllers is wrong";
     }
 }

@@ -12,27 +12,37 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
-/** A job's own topics. Whoever starts the job creates them. None is compacted, and only those between stages expire. */
-public record Topics(String job) {
+/**
+ * A job's own topics. Whoever starts the job creates them. None is compacted, and only those between stages expire.
+ *
+ * @param prefix comes before the job's name in each of theirs
+ */
+public record Topics(String prefix, String job) {
+    public static final String USUAL_PREFIX = "tidewater.";
+
     /** The largest record that they are sent. Where they take less, such a record goes in parts. */
     public static final int MAX_RECORD_BYTES = 17 << 20;
 
     /** What the job's input and outputs are created to accept: a record of 2 MiB, with room for the batch around it. */
     public static final int MAX_JOB_BATCH_BYTES = (2 << 20) + (64 << 10);
 
-    /** Has one partition. */
-    public String control() {
-        return "tidewater." + job + ".control";
+    public Topics(String job) {
+        this(USUAL_PREFIX, job);
     }
 
-    /** Whether a topic is named as some job's {@link #control} is. */
+    /** Has one partition. */
+    public String control() {
+        return prefix + job + ".control";
+    }
+
+    /** Whether one of a job's own topics is its {@link #control} log. */
     public static boolean isControlLog(String topic) {
-        return topic.startsWith("tidewater.") && topic.endsWith(".control");
+        return topic.endsWith(".control");
     }
 
     /** Has a partition for each worker. The controller adds more when they run out. */
     public String journal() {
-        return "tidewater." + job + ".journal";
+        return prefix + job + ".journal";
     }
 
     public String inputOf(Stage<?, ?> stage) {
@@ -82,6 +92,6 @@ public record Topics(String job) {
     }
 
     private String internal(String name) {
-        return "tidewater." + job + ".to." + name;
+        return prefix + job + ".to." + name;
     }
 }

@@ -67,7 +67,7 @@ public final class Worker {
     private Worker(
             Ports ports,
             Settings settings,
-            String jobName,
+            Topics topics,
             Job job,
             WorkerInfo info,
             List<Address> controllers,
@@ -76,7 +76,7 @@ public final class Worker {
         this.unreachedInputs = new UnreachedInputs(ports, settings);
         this.ports = ports.withDisk(diskWatch);
         this.settings = settings;
-        this.topics = new Topics(jobName);
+        this.topics = topics;
         this.job = job.requireWhole();
         this.code = new Code("", JobSchema.of(job, List.of()), job.outputTopics());
         this.info = info;
@@ -95,7 +95,12 @@ public final class Worker {
             WorkerInfo info,
             List<Address> controllers,
             Runnable onDismissed) {
-        Worker worker = new Worker(ports, settings, jobName, job, info, controllers, onDismissed);
+        return start(ports, settings, new Topics(jobName), job, info, controllers, onDismissed);
+    }
+
+    /** The same for a job whose topics may have another prefix. */
+    public static Worker start(Ports ports, Settings settings, Topics topics, Job job, WorkerInfo info, List<Address> controllers, Runnable onDismissed) {
+        Worker worker = new Worker(ports, settings, topics, job, info, controllers, onDismissed);
         worker.diskWatch.start();
         worker.client.keepRoutesOf(worker.job);
         OwnJob.watch(ports, settings, worker.topics, worker.exchange, worker::beginLife);

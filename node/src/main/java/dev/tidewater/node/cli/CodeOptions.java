@@ -26,6 +26,6 @@ final class CodeOptions {
         List<String> paths = jars.stream()
                 .map(jar -> jar.toAbsolutePath().normalize().toString())
                 .toList();
-        return new JobChoice(Optional.ofNullable(provider), paths, parameters, name, inheritance);
+        return new JobChoice(Optional.ofNullable(provider), paths, parameters, name, Optional.empty(), inheritance);
     }
 }

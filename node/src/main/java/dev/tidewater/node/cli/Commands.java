@@ -61,6 +61,7 @@ public final class Commands {
             "savepoint",
             "upgrade",
             "raise-feature-level",
+            "check",
             "worker",
             "controller",
             "certs",
@@ -156,6 +157,7 @@ public final class Commands {
             case "reset-input" -> new ResetInputCommand();
             case "savepoint" -> new SavepointCommand();
             case "upgrade" -> new UpgradeCommand();
+            case "check" -> new CheckCommand();
             case "worker" -> new WorkerCommand();
             case "controller" -> new ControllerCommand();
             case "certs" -> new CertsCommand();

@@ -24,11 +24,8 @@ final class JobOptions {
     @Mixin
     private CodeOptions code;
 
-    @Option(
-            names = "--name",
-            paramLabel = "NAME",
-            description = "Tells this job from others on the same Kafka. Default: the name in its code.")
-    private @Nullable String name;
+    @Mixin
+    private NameOptions names;
 
     @Option(
             names = "--from-savepoint",
@@ -140,8 +137,8 @@ final class JobOptions {
         requireSavepointIf(skipLostInput, "--skip-lost-input");
         requireSavepointIf(allowRepeats, "--allow-repeats");
         requireSavepointIf(skipCheck, "--skip-savepoint-check");
-        return code.toChoice(
-                Optional.ofNullable(name),
+        JobChoice choice = code.toChoice(
+                names.name(),
                 new Inheritance(
                         Optional.ofNullable(savepoint).map(id -> savepointId(id).text()),
                         freshInput,
@@ -155,6 +152,7 @@ final class JobOptions {
                         Optional.of(untried),
                         Optional.of(sameFields),
                         Optional.of(topicsWithOldRows).filter(topics -> !topics.isEmpty())));
+        return choice.withTopicPrefix(names.topicPrefix());
     }
 
     private void requireSavepointIf(boolean given, String option) {

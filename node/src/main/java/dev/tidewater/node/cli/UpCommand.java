@@ -1,5 +1,8 @@
 package dev.tidewater.node.cli;
 
+import java.util.stream.Stream;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.Settings;
@@ -130,17 +133,16 @@ final class UpCommand implements Runnable {
                 .filter(_ -> !createInput)
                 .ifPresent(kafka -> requireInputs(blueprint.security().accessTo(kafka), definition));
         // Nodes would wait for these to come up. Somebody who has just named them wants to hear that they are not.
-        blueprint
-                .bootstrap()
-                .ifPresent(kafka -> Services.requireKafka(
-                        blueprint.security().accessTo(kafka),
-                        loaded.name(),
-                        definition,
-                        blueprint.partitions(),
-                        blueprint.replicas()));
+        blueprint.bootstrap().ifPresent(kafka -> prepareTopics(blueprint.security().accessTo(kafka), loaded, blueprint));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
         output.print(status, () -> describe(status, definition));
+    }
+
+    private void prepareTopics(KafkaAccess kafka, LoadedJob loaded, Blueprint blueprint) {
+        List<String> notes = Services.requireKafka(kafka, loaded.topics(), loaded.job(), blueprint.partitions(), blueprint.replicas());
+        Stream.concat(notes.stream(), OutputChanges.find(kafka.clientConfig(), loaded.topics(), loaded.job()).stream())
+                .forEach(note -> output.remarks().println("Note: " + note));
     }
 
     /** On somebody's own Kafka a missing input is likely to be misspelt, and the job would wait on an empty topic for ever. */
@@ -240,6 +242,10 @@ final class UpCommand implements Runnable {
         if (!old.job().name().equals(now.job().name())
                 || !old.job().provider().equals(now.job().provider())) {
             throw differs("runs the job " + old.job().name().orElseThrow());
+        }
+        String prefix = old.job().topicPrefix().orElse(Topics.USUAL_PREFIX);
+        if (!prefix.equals(now.job().topicPrefix().orElse(Topics.USUAL_PREFIX))) {
+            throw differs("has the topic prefix '" + prefix + "'");
         }
         if (old.bootstrap().isPresent() != now.bootstrap().isPresent()) {
             throw differs("runs its own Kafka");

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.NativeCompression;
 import dev.tidewater.adapters.runtime.EventLoop;
@@ -167,7 +168,7 @@ public final class Node {
             Worker worker = Worker.start(
                     ports,
                     config.settings(),
-                    config.jobName(),
+                    config.loaded().topics(),
                     config.job(),
                     info,
                     config.controllerAddresses(),
@@ -233,6 +234,7 @@ public final class Node {
         TcpNetwork network = bindNetwork();
         KafkaLog log = Services.openLog(config, loop);
         replicas.ifPresent(log::acceptReplicas);
+        OutputChanges.announce(log, config.loaded().topics(), config.job());
         Ports ports = ports(log, network, new ScratchDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
@@ -243,7 +245,7 @@ public final class Node {
             Controller controller = Controller.start(
                             ports,
                             config.settings(),
-                            config.jobName(),
+                            config.loaded().topics(),
                             config.job(),
                             config.controllerAddresses(),
                             origin,

@@ -1,5 +1,8 @@
 package dev.tidewater.node.host;
 
+import java.util.ArrayList;
+import dev.tidewater.node.setup.LoadedJob;
+import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
@@ -40,27 +43,39 @@ public final class Services {
 
     private Services() {}
 
-    /** Creates the job's missing topics, or throws: it does not wait for Kafka. */
-    public static void requireKafka(KafkaAccess access, String jobName, Job job, int partitions, OptionalInt replicas) {
+    /** Creates the job's missing topics, or throws: it does not wait for Kafka. Returns what the operator should know. */
+    public static List<String> requireKafka(KafkaAccess access, Topics topics, Job job, int partitions, OptionalInt replicas) {
+        List<String> notes = new ArrayList<>();
         Logs.start();
         unreachable(access.bootstrap())
-                .or(() -> tryTopics(KafkaTopics::connect, access, jobName, job, Optional.of(partitions), replicas))
+                .or(() -> tryTopics(KafkaTopics::connect, access, topics, job, Optional.of(partitions), replicas, notes::add))
                 .ifPresent(obstacle -> {
                     throw new ProblemException(obstacle);
                 });
+        return notes;
     }
 
     /** Those of these topics that do not exist. It does not wait for Kafka either. */
     public static List<String> missingTopics(KafkaAccess access, List<String> names) {
-        Logs.start();
-        unreachable(access.bootstrap()).ifPresent(obstacle -> {
-            throw new ProblemException(obstacle);
-        });
+        requireReachable(access);
         try (KafkaTopics kafka = KafkaTopics.connect(access.clientConfig())) {
             return kafka.missingOf(names);
         } catch (KafkaSetupException e) {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** Throws if Kafka cannot even be reached. */
+    public static KafkaCheck.Findings checkKafka(KafkaAccess access, LoadedJob loaded, OptionalInt partitions, OptionalInt replicas) {
+        requireReachable(access);
+        return KafkaCheck.run(access.clientConfig(), loaded.topics(), loaded.job(), partitions, replicas);
+    }
+
+    private static void requireReachable(KafkaAccess access) {
+        Logs.start();
+        unreachable(access.bootstrap()).ifPresent(obstacle -> {
+            throw new ProblemException(obstacle);
+        });
     }
 
     /** Throws unless the store answers now. */
@@ -127,10 +142,11 @@ public final class Services {
                 () -> tryTopics(
                         tried.getAndSet(true) ? KafkaTopics::connectPatiently : KafkaTopics::connect,
                         config.kafka(),
-                        config.jobName(),
+                        config.loaded().topics(),
                         config.job(),
                         partitions,
-                        replicas));
+                        replicas,
+                        note -> LOG.warn("The job goes on, but {}", note)));
     }
 
     /**
@@ -145,7 +161,7 @@ public final class Services {
         await(waitsFor, () -> {
             try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {
                 List<String> objections = kafka.checkStamps(timed);
-                if (!objections.isEmpty() && !isRecovered && kafka.isNew(new Topics(config.jobName()))) {
+                if (!objections.isEmpty() && !isRecovered && kafka.isNew(config.loaded().topics())) {
                     throw new ProblemException("The job cannot start: " + String.join("; ", objections));
                 }
                 objections.forEach(objection -> LOG.warn("The job goes on, but {}", objection));
@@ -173,20 +189,19 @@ public final class Services {
     private static Optional<String> tryTopics(
             Function<Map<String, String>, KafkaTopics> connect,
             KafkaAccess access,
-            String jobName,
+            Topics topics,
             Job job,
             Optional<Integer> partitions,
-            OptionalInt replicas) {
+            OptionalInt replicas,
+            Consumer<String> onNote) {
         try (KafkaTopics kafka = connect.apply(access.clientConfig())) {
             if (partitions.isPresent()) {
                 kafka.createMissing(
-                        new Topics(jobName),
-                        new Topics(jobName).usedBy(job),
-                        JobTopicSettings.of(new Topics(jobName), job),
+topics, topics.usedBy(job), JobTopicSettings.of(topics, job),
                         partitions.get(),
-                        replicas);
+                        replicas).forEach(onNote);
             } else {
-                kafka.requirePresent(new Topics(jobName), new Topics(jobName).usedBy(job));
+                kafka.requirePresent(topics, topics.usedBy(job)).forEach(onNote);
             }
             return Optional.empty();
         } catch (KafkaSetupException e) {

@@ -1,6 +1,5 @@
 package dev.tidewater.node.local;
 
-import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.protocol.problem.JobProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -91,8 +90,8 @@ public final class LocalCluster {
             LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
             KafkaAccess kafka = blueprint.security().accessTo(record, directory);
             Runnable createTopics = () -> Services.requireKafka(
-                    kafka, loaded.name(), loaded.job(), blueprint.partitions(), blueprint.replicas());
-            boolean lacksTopics = !Services.missingTopics(kafka, new Topics(loaded.name()).usedBy(loaded.job()))
+                    kafka, loaded.topics(), loaded.job(), blueprint.partitions(), blueprint.replicas());
+            boolean lacksTopics = !Services.missingTopics(kafka, loaded.topics().usedBy(loaded.job()))
                     .isEmpty();
             if (!lacksTopics) {
                 // It only checks their settings.

@@ -24,7 +24,7 @@ final class Starter {
 
     /** The variables that change no result. Any other of ours may stand for an option. */
     private static final String HANDED_DOWN =
-            "TIDEWATER_(LOG|KAFKA|NO_BUILD|WARM_UP|DRAIN_TIMEOUT|DISK_BYTES|BROKER_ARGS|[A-Z]+_OPTS)";
+            "TIDEWATER_(LOG|KAFKA|PLUGINS|NO_BUILD|WARM_UP|DRAIN_TIMEOUT|DISK_BYTES|BROKER_ARGS|[A-Z]+_OPTS)";
 
     private final ClusterDirectory directory;
     private final List<Child> children = new ArrayList<>();

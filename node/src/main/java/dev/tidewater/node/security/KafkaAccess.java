@@ -1,5 +1,8 @@
 package dev.tidewater.node.security;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import org.apache.kafka.common.config.SaslConfigs;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
@@ -49,6 +52,19 @@ public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile)
             throw new ProblemException("--kafka-config " + file
                     + " has ssl or sasl settings but no security.protocol; set it to SSL or SASL_SSL");
         }
+        allow("urls", settings, SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
+        allow("files", settings, SaslConfigs.SASL_OAUTHBEARER_ASSERTION_FILE, SaslConfigs.SASL_OAUTHBEARER_ASSERTION_PRIVATE_KEY_FILE, SaslConfigs.SASL_OAUTHBEARER_ASSERTION_TEMPLATE_FILE);
         return settings;
+    }
+
+    /**
+     * Kafka opens only the addresses and files that a system property lists, for the sake of servers that take client settings from
+     * strangers. This file is the operator's own. A list that the operator has given stands.
+     */
+    private static void allow(String kind, Map<String, String> settings, String... names) {
+        List<String> named = Stream.of(names).map(settings::get).filter(Objects::nonNull).map(String::strip).toList();
+        if (!named.isEmpty()) {
+            System.getProperties().putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed." + kind, String.join(",", named));
+        }
     }
 }

@@ -11,15 +11,17 @@ import java.util.Optional;
  * @param jars the job's own and its libraries; with none, it is one of the examples
  * @param parameters each as NAME=VALUE
  * @param name names its topics and its snapshots; without one, it has its provider's
+ * @param topicPrefix comes before that name in those of its own topics
  */
 public record JobChoice(
         Optional<String> provider,
         List<String> jars,
         List<String> parameters,
         Optional<String> name,
+        Optional<String> topicPrefix,
         Inheritance inheritance) {
     public static final JobChoice NONE =
-            new JobChoice(Optional.empty(), List.of(), List.of(), Optional.empty(), Inheritance.NONE);
+            new JobChoice(Optional.empty(), List.of(), List.of(), Optional.empty(), Optional.empty(), Inheritance.NONE);
 
     /** Whatever this leaves out stays as it was. */
     public JobChoice over(JobChoice before) {
@@ -28,17 +30,22 @@ public record JobChoice(
                 jars.isEmpty() ? before.jars : jars,
                 parameters.isEmpty() ? before.parameters : parameters,
                 name.or(before::name),
+topicPrefix.or(before::topicPrefix),
                 inheritance.over(before.inheritance));
     }
 
     /** Whether this is the other again. What holds for one code alone need not be said again for that code. */
     public boolean repeats(JobChoice running) {
         return running.equals(
-                new JobChoice(provider, jars, parameters, name, inheritance.besides(running.inheritance)));
+                new JobChoice(provider, jars, parameters, name, topicPrefix, inheritance.besides(running.inheritance)));
     }
 
     public JobChoice withJars(List<String> paths) {
-        return new JobChoice(provider, paths, parameters, name, inheritance);
+        return new JobChoice(provider, paths, parameters, name, topicPrefix, inheritance);
+    }
+
+    public JobChoice withTopicPrefix(Optional<String> prefix) {
+        return new JobChoice(provider, jars, parameters, name, prefix, inheritance);
     }
 
     /** The options that make this choice. */
@@ -48,6 +55,7 @@ public record JobChoice(
         jars.forEach(jar -> arguments.add("--jar=" + jar));
         parameters.forEach(parameter -> arguments.add("--param=" + parameter));
         name.ifPresent(own -> arguments.add("--name=" + own));
+        topicPrefix.ifPresent(prefix -> arguments.add("--topic-prefix=" + prefix));
         arguments.addAll(inheritance.toArguments());
         return arguments;
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.setup;
 
+import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.storage.schema.Code;
 import java.util.List;
@@ -23,6 +24,10 @@ public record LoadedJob(
         boolean allowsWarmUp) {
     /** The job once more, for a warm-up, with the loader of its classes. */
     public record Copy(Job job, ClassLoader loader) {}
+
+    public Topics topics() {
+        return new Topics(choice.topicPrefix().orElse(Topics.USUAL_PREFIX), name);
+    }
 
     public Code code() {
         return Code.of(job, build, choice.inheritance().abandoned())

@@ -86,6 +86,21 @@ class RecordsInPartsTest {
     }
 
     @Test
+    void aFenceInThePlaceOfALostPartVoidsTheRecord() {
+        replaceAnAcknowledgedPartWith(FENCE);
+
+        assertThat(events).containsExactly("fenced");
+    }
+
+    @Test
+    void aRecordThatHasLostAPartDoesNotCount() {
+        replaceAnAcknowledgedPartWith(new JournalRecord.Probe());
+
+        assertThat(events).isEmpty();
+        assertThat(writer.isLogLost()).isTrue();
+    }
+
+    @Test
     void aPartThatComesTwiceIsNotTakenForAnother() {
         getsThrough = part -> part.piece().index() < 2;
         append(1, THREE_PARTS);
@@ -151,6 +166,14 @@ class RecordsInPartsTest {
         world.timeline().runFor(5 * SECONDS);
 
         assertThat(events).containsExactly("counted from 0");
+    }
+
+    private void replaceAnAcknowledgedPartWith(JournalRecord other) {
+        getsThrough = part -> part.piece().index() < 2;
+        append(1, THREE_PARTS);
+        kafka.partitions(JOURNAL.topic()).getFirst().truncate(1);
+        produce(JournalRecord.FORMAT.encode(other));
+        letAllPartsThrough();
     }
 
     private void appendAround(byte[] other) {
