@@ -1,8 +1,8 @@
 package dev.tidewater.node;
 
+import dev.tidewater.node.cli.Commands;
 import java.security.Security;
 import java.util.Optional;
-import dev.tidewater.node.cli.Commands;
 
 /** The entry point of nodes and operator commands. */
 public final class Main {

@@ -47,9 +47,11 @@ final class HostedKafka implements AutoCloseable {
                 sasl.login.callback.handler.class=%s
                 sasl.oauthbearer.token.endpoint.url=http://127.0.0.1:%d/token
                 sasl.jaas.config=%s required clientId="billing" clientSecret="not-a-secret";
-                """.formatted(HostedPlugins.Login.class.getName(), tokens.getAddress().getPort(), MODULE));
+                """.formatted(
+                        HostedPlugins.Login.class.getName(), tokens.getAddress().getPort(), MODULE));
         int quorumPort = FreePorts.reserve();
-        String listeners = "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,OAUTH://127.0.0.1:%d".formatted(ownPort, quorumPort, jobPort);
+        String listeners = "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,OAUTH://127.0.0.1:%d"
+                .formatted(ownPort, quorumPort, jobPort);
         broker = new Run(
                 Map.of("TIDEWATER_PLUGINS", plugins.toString()),
                 Run.HOME.resolve("tidewater"),
@@ -61,8 +63,10 @@ final class HostedKafka implements AutoCloseable {
                 "--set=advertised.listeners=" + listeners,
                 "--set=listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,OAUTH:SASL_PLAINTEXT",
                 "--set=listener.name.oauth.sasl.enabled.mechanisms=OAUTHBEARER",
-                "--set=listener.name.oauth.oauthbearer.sasl.jaas.config=" + MODULE + " required unsecuredLoginStringClaim_sub=broker;",
-                "--set=listener.name.oauth.oauthbearer.sasl.server.callback.handler.class=" + HostedPlugins.Believing.class.getName(),
+                "--set=listener.name.oauth.oauthbearer.sasl.jaas.config=" + MODULE
+                        + " required unsecuredLoginStringClaim_sub=broker;",
+                "--set=listener.name.oauth.oauthbearer.sasl.server.callback.handler.class="
+                        + HostedPlugins.Believing.class.getName(),
                 "--set=connections.max.reauth.ms=3600000",
                 "--set=log.flush.interval.messages=" + Long.MAX_VALUE,
                 "--set=message.max.bytes=1048588",

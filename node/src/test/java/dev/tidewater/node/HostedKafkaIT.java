@@ -45,7 +45,9 @@ class HostedKafkaIT {
         kafka = new HostedKafka(directory);
         jar = JobJar.write(directory.resolve("job.jar"), Hoarding.class);
         try (Admin admin = kafka.stock().admin()) {
-            admin.createTopics(List.of(new NewTopic("events", 4, (short) 1), new NewTopic("counts", 2, (short) 1))).all().get();
+            admin.createTopics(List.of(new NewTopic("events", 4, (short) 1), new NewTopic("counts", 2, (short) 1)))
+                    .all()
+                    .get();
         }
     }
 
@@ -66,10 +68,13 @@ class HostedKafkaIT {
         CheckResult found = Json.read(frugal.output().getBytes(UTF_8), CheckResult.class);
         assertThat(found.objections())
                 .satisfiesExactly(
-                        first -> assertThat(first).contains("frugal.hoarding.control needs message.timestamp.type=LogAppendTime"),
-                        second -> assertThat(second).contains("frugal.hoarding.journal needs message.timestamp.type=LogAppendTime"),
+                        first -> assertThat(first)
+                                .contains("frugal.hoarding.control needs message.timestamp.type=LogAppendTime"),
+                        second -> assertThat(second)
+                                .contains("frugal.hoarding.journal needs message.timestamp.type=LogAppendTime"),
                         third -> assertThat(third).contains("cannot be created in " + file));
-        assertThat(found.notes()).anyMatch(note -> note.contains("will set message.timestamp.before.max.ms=300000 on topic counts"));
+        assertThat(found.notes())
+                .anyMatch(note -> note.contains("will set message.timestamp.before.max.ms=300000 on topic counts"));
         assertThat(usual.exitCode()).isOne();
         assertThat(usual.output()).contains("must begin with its team's", "2 objections");
         assertThat(refused.failsInOneLine()).contains("frugal.hoarding.control", "frugal.hoarding.journal");
@@ -85,8 +90,13 @@ class HostedKafkaIT {
     @Order(2)
     void commitsOfSeveralMessagesSurviveARescaleAndAKill() throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            String started = onKafka("up", "--topic-prefix=billing.", "--workers=1", "--spares=1", "--dir", cluster.directory()).succeeds();
-            assertThat(started).contains("Note: the job will set message.timestamp.before.max.ms=300000 on topic counts", "keeps records for 90 days");
+            String started = onKafka(
+                            "up", "--topic-prefix=billing.", "--workers=1", "--spares=1", "--dir", cluster.directory())
+                    .succeeds();
+            assertThat(started)
+                    .contains(
+                            "Note: the job will set message.timestamp.before.max.ms=300000 on topic counts",
+                            "keeps records for 90 days");
             sendToEveryKey();
             awaitEveryCount();
             assertThat(kafka.stock().read("billing.hoarding.journal"))
@@ -99,12 +109,17 @@ class HostedKafkaIT {
             sendToEveryKey();
             cluster.kill("w1");
             cluster.wipe("workers/w1");
-            cluster.awaitStatus(status -> status.running() && status.workers().stream().map(Status.Worker::id).noneMatch("w1"::equals));
+            cluster.awaitStatus(status -> status.running()
+                    && status.workers().stream().map(Status.Worker::id).noneMatch("w1"::equals));
             sendToEveryKey();
             awaitEveryCount();
 
             int tokens = kafka.tokensGiven.get();
-            Run check = onKafka("check", "--topic-prefix=billing.", "--store", cluster.directory().resolve("store"));
+            Run check = onKafka(
+                    "check",
+                    "--topic-prefix=billing.",
+                    "--store",
+                    cluster.directory().resolve("store"));
             assertThat(check.succeeds()).contains("Nothing was found").doesNotContain("will set");
             assertThat(kafka.tokensGiven.get()).isGreaterThan(tokens);
         }
@@ -120,17 +135,27 @@ class HostedKafkaIT {
     }
 
     private void awaitEveryCount() {
-        var results = await().atMost(Run.PATIENCE).until(() -> kafka.stock().read("counts"), all -> all.size() >= rounds * KEYS.size());
+        var results = await().atMost(Run.PATIENCE)
+                .until(() -> kafka.stock().read("counts"), all -> all.size() >= rounds * KEYS.size());
         for (String key : KEYS) {
             assertThat(results)
                     .filteredOn(result -> new String(result.key(), UTF_8).equals(key))
                     .map(result -> new String(result.value(), UTF_8))
-                    .isEqualTo(IntStream.rangeClosed(1, rounds).mapToObj(Integer::toString).toList());
+                    .isEqualTo(IntStream.rangeClosed(1, rounds)
+                            .mapToObj(Integer::toString)
+                            .toList());
         }
     }
 
     private static Run onKafka(Object... arguments) throws IOException {
-        Stream<Object> usual = Stream.of("--jar", jar, "--bootstrap", kafka.jobAddress(), "--kafka-config", kafka.clientSettings, "--partitions=4");
+        Stream<Object> usual = Stream.of(
+                "--jar",
+                jar,
+                "--bootstrap",
+                kafka.jobAddress(),
+                "--kafka-config",
+                kafka.clientSettings,
+                "--partitions=4");
         return new Run(
                 Map.of("TIDEWATER_PLUGINS", kafka.plugins.toString(), "TIDEWATER_WARM_UP", "0"),
                 Run.HOME.resolve("tidewater"),

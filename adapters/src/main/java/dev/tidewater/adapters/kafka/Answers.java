@@ -1,7 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
-import java.util.concurrent.CompletableFuture;
 import dev.tidewater.engine.port.Result;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.RetriableException;

@@ -58,7 +58,8 @@ public final class KafkaCheck {
     }
 
     private Findings checkAll(OptionalInt partitions, OptionalInt replicas) {
-        List<String> all = Stream.concat(Stream.of(topics.control(), topics.journal()), topics.usedBy(job).stream()).toList();
+        List<String> all = Stream.concat(Stream.of(topics.control(), topics.journal()), topics.usedBy(job).stream())
+                .toList();
         List<String> missing = admin.missingOf(all);
         this.<List<String>>ask(log::findMissingRequests)
                 .filter(requests -> !requests.isEmpty())
@@ -95,7 +96,8 @@ public final class KafkaCheck {
                 .forEach((topic, plan) -> {
                     objections.addAll(plan.objections());
                     notes.addAll(plan.notes());
-                    TopicSettings.caveat(topic.name(), topics.useOf(topic.name()), plan.expected()).ifPresent(notes::add);
+                    TopicSettings.caveat(topic.name(), topics.useOf(topic.name()), plan.expected())
+                            .ifPresent(notes::add);
                 });
     }
 
@@ -120,7 +122,8 @@ public final class KafkaCheck {
                 .ifPresent(objections::add);
         if (topics.outputsOf(job).contains(topic)) {
             List<String> changes = new ArrayList<>();
-            this.<Optional<String>>ask(then -> log.previewGuard(topic, OutputChanges.mayChange(topic, topics, job), changes::add, then))
+            this.<Optional<String>>ask(then ->
+                            log.previewGuard(topic, OutputChanges.mayChange(topic, topics, job), changes::add, then))
                     .flatMap(it -> it)
                     .ifPresent(objections::add);
             notes.addAll(changes);

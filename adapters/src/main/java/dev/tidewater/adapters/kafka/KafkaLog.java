@@ -235,7 +235,8 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     /** See {@link OutputGuards#preview}, whose {@code onChange} runs on the I/O thread. */
-    void previewGuard(String topic, boolean mayChange, Consumer<String> onChange, Consumer<Result<Optional<String>>> then) {
+    void previewGuard(
+            String topic, boolean mayChange, Consumer<String> onChange, Consumer<Result<Optional<String>>> then) {
         io.submit(() -> guards.preview(topic, mayChange, onChange, io.onLoop(then)));
     }
 

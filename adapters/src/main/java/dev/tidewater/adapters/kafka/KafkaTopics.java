@@ -1,17 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.errors.InvalidTopicException;
-import org.apache.kafka.common.errors.InvalidConfigurationException;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.clients.admin.CreateTopicsResult;
-import java.util.Optional;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
@@ -23,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -34,7 +23,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -42,14 +34,20 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and checks a job's topics before it starts. Every method blocks, and may throw {@link KafkaSetupException}. */
 public final class KafkaTopics implements AutoCloseable {
@@ -124,16 +122,27 @@ public final class KafkaTopics implements AutoCloseable {
             int partitions,
             OptionalInt askedReplicas) {
         Map<NewTopic, TopicPlan> plans = planMissing(topics, jobTopics, settings, partitions, askedReplicas);
-        require(plans.values().stream().flatMap(plan -> plan.objections().stream()).toList());
+        require(plans.values().stream()
+                .flatMap(plan -> plan.objections().stream())
+                .toList());
         if (!plans.isEmpty()) {
-            create(plans.entrySet().stream().map(each -> like(each.getKey(), each.getValue().asked())).toList());
+            create(plans.entrySet().stream()
+                    .map(each -> like(each.getKey(), each.getValue().asked()))
+                    .toList());
         }
-        return Stream.concat(plans.values().stream().flatMap(plan -> plan.notes().stream()), requirePresent(topics, jobTopics).stream()).toList();
+        return Stream.concat(
+                        plans.values().stream().flatMap(plan -> plan.notes().stream()),
+                        requirePresent(topics, jobTopics).stream())
+                .toList();
     }
 
     /** For each topic that does not exist, what Kafka would make of a request for it. It creates nothing. */
     Map<NewTopic, TopicPlan> planMissing(
-            Topics topics, List<String> jobTopics, Map<String, Map<String, String>> jobSettings, int partitions, OptionalInt askedReplicas) {
+            Topics topics,
+            List<String> jobTopics,
+            Map<String, Map<String, String>> jobSettings,
+            int partitions,
+            OptionalInt askedReplicas) {
         Map<String, Integer> missing = new LinkedHashMap<>();
         missing.put(topics.control(), 1);
         missing.put(topics.journal(), FIRST_JOURNAL_PARTITIONS);
@@ -179,7 +188,8 @@ public final class KafkaTopics implements AutoCloseable {
     }
 
     private static NewTopic like(NewTopic topic, Map<String, String> settings) {
-        return new NewTopic(topic.name(), topic.numPartitions(), topic.replicationFactor()).configs(Map.copyOf(settings));
+        return new NewTopic(topic.name(), topic.numPartitions(), topic.replicationFactor())
+                .configs(Map.copyOf(settings));
     }
 
     private TopicPlan.Answer answerFor(NewTopic topic, CreateTopicsResult result) {
@@ -217,7 +227,9 @@ public final class KafkaTopics implements AutoCloseable {
 
     private void awaitCreation(NewTopic topic, CreateTopicsResult result) {
         try {
-            await("create topic " + topic.name(), Objects.requireNonNull(result.values().get(topic.name())));
+            await(
+                    "create topic " + topic.name(),
+                    Objects.requireNonNull(result.values().get(topic.name())));
         } catch (KafkaSetupException e) {
             if (e.getCause() instanceof InvalidReplicationFactorException cause) {
                 throw tooFewBrokers(topic.replicationFactor(), cause);
@@ -241,7 +253,8 @@ public final class KafkaTopics implements AutoCloseable {
         jobTopics.forEach(this::describe);
         List<String> objections = new ArrayList<>();
         List<String> caveats = new ArrayList<>();
-        for (String name : Stream.concat(Stream.of(topics.control(), topics.journal()), jobTopics.stream()).toList()) {
+        for (String name : Stream.concat(Stream.of(topics.control(), topics.journal()), jobTopics.stream())
+                .toList()) {
             TopicUse use = topics.useOf(name);
             if (use != TopicUse.EXTERNAL) {
                 Map<String, String> settings = settingsOf(name);
@@ -271,7 +284,11 @@ public final class KafkaTopics implements AutoCloseable {
     /** What this client may do with a topic, if Kafka tells. */
     Optional<Set<AclOperation>> rightsOn(String name) {
         DescribeTopicsOptions withRights = new DescribeTopicsOptions().includeAuthorizedOperations(true);
-        return Optional.ofNullable(awaitTopic(name, () -> admin.describeTopics(List.of(name), withRights).allTopicNames().thenApply(all -> all.get(name)))
+        return Optional.ofNullable(awaitTopic(
+                        name,
+                        () -> admin.describeTopics(List.of(name), withRights)
+                                .allTopicNames()
+                                .thenApply(all -> all.get(name)))
                 .authorizedOperations());
     }
 

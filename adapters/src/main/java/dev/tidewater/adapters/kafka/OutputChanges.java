@@ -27,7 +27,8 @@ public final class OutputChanges {
         List<String> changes = new CopyOnWriteArrayList<>();
         try (KafkaLog log = KafkaLog.connect(clientConfig, Runnable::run)) {
             for (String topic : job.outputTopics()) {
-                var _ = Answers.<Optional<String>>await(then -> log.previewGuard(topic, mayChange(topic, topics, job), changes::add, then));
+                var _ = Answers.<Optional<String>>await(
+                        then -> log.previewGuard(topic, mayChange(topic, topics, job), changes::add, then));
             }
         }
         return changes;
@@ -35,6 +36,7 @@ public final class OutputChanges {
 
     /** A topic that the job also reads may have senders with older records. */
     static boolean mayChange(String output, Topics topics, Job job) {
-        return job.stages().stream().noneMatch(stage -> !stage.isInternal() && topics.inputOf(stage).equals(output));
+        return job.stages().stream()
+                .noneMatch(stage -> !stage.isInternal() && topics.inputOf(stage).equals(output));
     }
 }

@@ -1,7 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
@@ -10,9 +8,11 @@ import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_TYPE_
 import dev.tidewater.engine.port.Result;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -201,15 +201,19 @@ final class OutputGuards {
 
     /** What keeps every output from being guarded, whatever its settings. */
     void checkExpiry(Consumer<Result<Optional<String>>> then) {
-        learnExpiry(brokers.any(), result -> then.accept(result.map(_ -> remedyForExpiry().map(remedy -> "an output " + WHY + "; " + remedy))));
+        learnExpiry(
+                brokers.any(),
+                result -> then.accept(
+                        result.map(_ -> remedyForExpiry().map(remedy -> "an output " + WHY + "; " + remedy))));
     }
 
     private Optional<String> remedyForExpiry() {
         if (knownExpiryMillis().isEmpty()) {
-            return Optional.of("give the job's Kafka user DescribeConfigs on the cluster, or copy the brokers' " + EXPIRY
-                    + " into every node's --kafka-config");
+            return Optional.of("give the job's Kafka user DescribeConfigs on the cluster, or copy the brokers' "
+                    + EXPIRY + " into every node's --kafka-config");
         }
-        return knownExpiryMillis().filter(millis -> millis < LEAST_EXPIRY_MILLIS)
+        return knownExpiryMillis()
+                .filter(millis -> millis < LEAST_EXPIRY_MILLIS)
                 .map(_ -> "raise the brokers' " + EXPIRY + " to at least " + LEAST_EXPIRY_MILLIS);
     }
 
@@ -238,7 +242,8 @@ final class OutputGuards {
         }
     }
 
-    private static void askOperator(Endpoint broker, String topic, long millis, Consumer<Result<Optional<String>>> then) {
+    private static void askOperator(
+            Endpoint broker, String topic, long millis, Consumer<Result<Optional<String>>> then) {
         String setting = MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG + "=" + millis;
         then.accept(unguarded(topic, "set " + setting + " on it, once its other producers have no older records"));
     }
@@ -249,7 +254,12 @@ final class OutputGuards {
         }
         Runnable onChanged = () -> {
             announced.remove(topic);
-            LOG.info("Set {}={} on topic {}, which {} without it", MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, millis, topic, WHY);
+            LOG.info(
+                    "Set {}={} on topic {}, which {} without it",
+                    MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,
+                    millis,
+                    topic,
+                    WHY);
         };
         setLimit(broker, topic, millis, false, onChanged, then);
     }
@@ -260,7 +270,13 @@ final class OutputGuards {
                 .formatted(MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, millis, topic, WHY);
     }
 
-    private void setLimit(Endpoint broker, String topic, long millis, boolean onlyValidates, Runnable onAllowed, Consumer<Result<Optional<String>>> then) {
+    private void setLimit(
+            Endpoint broker,
+            String topic,
+            long millis,
+            boolean onlyValidates,
+            Runnable onAllowed,
+            Consumer<Result<Optional<String>>> then) {
         AlterConfigsResource resource = new AlterConfigsResource()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName(topic);
@@ -269,7 +285,8 @@ final class OutputGuards {
                         .setName(MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG)
                         .setConfigOperation(AlterConfigOp.OpType.SET.id())
                         .setValue(Long.toString(millis)));
-        IncrementalAlterConfigsRequestData data = new IncrementalAlterConfigsRequestData().setValidateOnly(onlyValidates);
+        IncrementalAlterConfigsRequestData data =
+                new IncrementalAlterConfigsRequestData().setValidateOnly(onlyValidates);
         data.resources().add(resource);
         String setting = MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG + "=" + millis;
         Consumer<Result<IncrementalAlterConfigsResponse>> answer = Answers.onOk(then, response -> {

@@ -33,7 +33,12 @@ record TopicPlan(Map<String, String> asked, Map<String, String> expected, List<S
 
     /** @param first the answer for all that is wanted */
     static TopicPlan negotiate(
-            String topic, TopicUse use, int replicas, Map<String, String> wanted, Answer first, Function<Map<String, String>, Answer> ask) {
+            String topic,
+            TopicUse use,
+            int replicas,
+            Map<String, String> wanted,
+            Answer first,
+            Function<Map<String, String>, Answer> ask) {
         if (first instanceof Answer.Allowed(Map<String, String> settings)) {
             return new TopicPlan(wanted, merged(wanted, settings), List.of(), List.of());
         }
@@ -75,8 +80,14 @@ record TopicPlan(Map<String, String> asked, Map<String, String> expected, List<S
     }
 
     private static TopicPlan judge(
-            String topic, TopicUse use, int replicas, Map<String, String> wanted, Map<String, String> asked, Map<String, String> expected) {
-        List<String> needs = new ArrayList<>(use == TopicUse.EXTERNAL ? List.of() : TopicSettings.corrections(use, expected, replicas));
+            String topic,
+            TopicUse use,
+            int replicas,
+            Map<String, String> wanted,
+            Map<String, String> asked,
+            Map<String, String> expected) {
+        List<String> needs = new ArrayList<>(
+                use == TopicUse.EXTERNAL ? List.of() : TopicSettings.corrections(use, expected, replicas));
         List<String> wishes = new ArrayList<>();
         new TreeMap<>(wanted).forEach((name, value) -> {
             boolean isSettled = value.equals(expected.get(name))
@@ -93,15 +104,18 @@ record TopicPlan(Map<String, String> asked, Map<String, String> expected, List<S
                 expected,
                 needs.isEmpty()
                         ? List.of()
-                        : List.of("topic " + topic + " needs " + String.join(", ", needs)
-                                + ", which this Kafka's rules forbid; have its operator allow that, or create the topic"),
+                        : List.of(
+                                "topic " + topic + " needs " + String.join(", ", needs)
+                                        + ", which this Kafka's rules forbid; have its operator allow that, or create the topic"),
                 wishes.isEmpty()
                         ? List.of()
                         : List.of("by this Kafka's rules, topic " + topic + " gets " + String.join(", ", wishes)));
     }
 
     private static Optional<Map<String, String>> settingsIn(Answer answer) {
-        return answer instanceof Answer.Allowed(Map<String, String> settings) ? Optional.of(settings) : Optional.empty();
+        return answer instanceof Answer.Allowed(Map<String, String> settings)
+                ? Optional.of(settings)
+                : Optional.empty();
     }
 
     private static Map<String, String> merged(Map<String, String> asked, Map<String, String> told) {

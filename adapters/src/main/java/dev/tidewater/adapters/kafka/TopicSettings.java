@@ -1,8 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.Optional;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
@@ -10,7 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.record.TimestampType;
 
@@ -37,7 +37,11 @@ final class TopicSettings {
     private static final Map<String, List<String>> SECOND_CHOICES = Map.of(
             TopicConfig.MAX_MESSAGE_BYTES_CONFIG, numbers(8 << 20, 4 << 20, 2 << 20, 1 << 20),
             TopicConfig.SEGMENT_BYTES_CONFIG, numbers(64 << 20, 128 << 20, 256 << 20),
-            TopicConfig.RETENTION_MS_CONFIG, numbers(Duration.ofDays(365).toMillis(), Duration.ofDays(90).toMillis(), LEAST_RETENTION.toMillis()));
+            TopicConfig.RETENTION_MS_CONFIG,
+                    numbers(
+                            Duration.ofDays(365).toMillis(),
+                            Duration.ofDays(90).toMillis(),
+                            LEAST_RETENTION.toMillis()));
 
     private TopicSettings() {}
 
@@ -62,16 +66,23 @@ final class TopicSettings {
     /** The values to ask for, best first. */
     static List<String> choicesFor(String name, String wanted) {
         Stream<String> others = SECOND_CHOICES.getOrDefault(name, List.of()).stream()
-                .filter(other -> !name.equals(TopicConfig.MAX_MESSAGE_BYTES_CONFIG) || Long.parseLong(other) < Long.parseLong(wanted));
+                .filter(other -> !name.equals(TopicConfig.MAX_MESSAGE_BYTES_CONFIG)
+                        || Long.parseLong(other) < Long.parseLong(wanted));
         return Stream.concat(Stream.of(wanted), others).toList();
     }
 
     /** What an operator should know of a topic that is safe to run on. */
     static Optional<String> caveat(String topic, TopicUse use, Map<String, String> actual) {
         String retention = actual.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
-        return use == TopicUse.COMMITS && !retention.equals(FOR_EVER) && willDo(TopicConfig.RETENTION_MS_CONFIG, retention, FOR_EVER)
-                ? Optional.of("topic %s keeps records for %d days, and a job that is stopped for longer loses its state; take a savepoint before such a stop"
-                        .formatted(topic, Duration.ofMillis(Long.parseLong(retention)).toDays()))
+        return use == TopicUse.COMMITS
+                        && !retention.equals(FOR_EVER)
+                        && willDo(TopicConfig.RETENTION_MS_CONFIG, retention, FOR_EVER)
+                ? Optional.of(
+                        "topic %s keeps records for %d days, and a job that is stopped for longer loses its state; take a savepoint before such a stop"
+                                .formatted(
+                                        topic,
+                                        Duration.ofMillis(Long.parseLong(retention))
+                                                .toDays()))
                 : Optional.empty();
     }
 
@@ -126,7 +137,8 @@ final class TopicSettings {
 
     private static boolean willDo(String name, String actual, String wanted) {
         return switch (name) {
-            case TopicConfig.RETENTION_MS_CONFIG -> actual.equals(FOR_EVER) || Long.parseLong(actual) >= LEAST_RETENTION.toMillis();
+            case TopicConfig.RETENTION_MS_CONFIG ->
+                actual.equals(FOR_EVER) || Long.parseLong(actual) >= LEAST_RETENTION.toMillis();
             case TopicConfig.MAX_MESSAGE_BYTES_CONFIG, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG ->
                 Long.parseLong(actual) >= Long.parseLong(wanted);
             default -> actual.equals(wanted);

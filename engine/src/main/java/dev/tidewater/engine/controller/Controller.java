@@ -122,7 +122,16 @@ public final class Controller {
         return start(ports, settings, new Topics(jobName), job, controllers, origin, scaling, site, levels);
     }
 
-    public static Controller start(Ports ports, Settings settings, Topics topics, Job job, List<Address> controllers, Optional<Origin> origin, Scaling scaling, Site site, ControllerLevels levels) {
+    public static Controller start(
+            Ports ports,
+            Settings settings,
+            Topics topics,
+            Job job,
+            List<Address> controllers,
+            Optional<Origin> origin,
+            Scaling scaling,
+            Site site,
+            ControllerLevels levels) {
         Controller controller =
                 new Controller(ports, settings, topics, job, controllers, origin, scaling, site, levels);
         OwnJob.watch(ports, settings, controller.topics, controller.exchange, () -> {});

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.journal;
 
-import java.util.BitSet;
 import dev.tidewater.engine.journal.RecordSender.Placement;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -13,6 +12,7 @@ import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.wire.WireFormat;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -222,7 +222,9 @@ public final class FencedAppender<T> {
     }
 
     private boolean isOwnPart(T record, long from) {
-        return record instanceof RecordPart part && part.writer() == writer && part.piece().from() == from;
+        return record instanceof RecordPart part
+                && part.writer() == writer
+                && part.piece().from() == from;
     }
 
     private void counted(Placement own) {
@@ -269,7 +271,8 @@ public final class FencedAppender<T> {
             if (seeksLast && offset < expectedOffset && isOfLastCounted(record)) {
                 seeksLast = false;
             }
-            if (isOwnPart(record, expectedOffset) && ((RecordPart) record).piece().count() == own.parts()) {
+            if (isOwnPart(record, expectedOffset)
+                    && ((RecordPart) record).piece().count() == own.parts()) {
                 foundParts.set(((RecordPart) record).piece().index());
             }
             boolean isAllThere = own.parts() == 1

@@ -139,7 +139,8 @@ final class RecordSender {
 
     private Placement finish() {
         LongSummaryStatistics landed = Arrays.stream(offsets).summaryStatistics();
-        boolean isOfOneGo = offsets.length == 1 || (rounds == 1 && Arrays.stream(offsets).distinct().count() == offsets.length);
+        boolean isOfOneGo = offsets.length == 1
+                || (rounds == 1 && Arrays.stream(offsets).distinct().count() == offsets.length);
         record = new byte[0];
         parts = List.of();
         return new Placement(landed.getMin(), landed.getMax(), offsets.length, isOfOneGo);

@@ -99,7 +99,14 @@ public final class Worker {
     }
 
     /** The same for a job whose topics may have another prefix. */
-    public static Worker start(Ports ports, Settings settings, Topics topics, Job job, WorkerInfo info, List<Address> controllers, Runnable onDismissed) {
+    public static Worker start(
+            Ports ports,
+            Settings settings,
+            Topics topics,
+            Job job,
+            WorkerInfo info,
+            List<Address> controllers,
+            Runnable onDismissed) {
         Worker worker = new Worker(ports, settings, topics, job, info, controllers, onDismissed);
         worker.diskWatch.start();
         worker.client.keepRoutesOf(worker.job);

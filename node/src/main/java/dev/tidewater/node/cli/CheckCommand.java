@@ -46,7 +46,10 @@ final class CheckCommand implements Callable<Integer> {
     @Option(names = "--store", required = true, paramLabel = "LOCATION", description = NodeOptions.STORE)
     private String store;
 
-    @Option(names = "--partitions", paramLabel = "N", description = "If missing topics are to be created: their partitions.")
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "If missing topics are to be created: their partitions.")
     private @Nullable Integer partitions;
 
     @Option(names = "--replicas", paramLabel = "N", description = "Of those topics. Default: as for a controller.")
@@ -62,7 +65,8 @@ final class CheckCommand implements Callable<Integer> {
     public Integer call() {
         OptionalInt partitionCount = positive("--partitions", partitions);
         OptionalInt replicaCount = positive("--replicas", replicas);
-        LoadedJob loaded = Jobs.load(code.toChoice(names.name(), Inheritance.NONE).withTopicPrefix(names.topicPrefix()), Path.of(""));
+        LoadedJob loaded = Jobs.load(
+                code.toChoice(names.name(), Inheritance.NONE).withTopicPrefix(names.topicPrefix()), Path.of(""));
         try {
             KafkaCheck.Findings found = Services.checkKafka(
                     new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)), loaded, partitionCount, replicaCount);
@@ -102,10 +106,12 @@ final class CheckCommand implements Callable<Integer> {
 
     private String describe(String job) {
         StringBuilder text = new StringBuilder();
-        objections.forEach(objection -> text.append("Objection: ").append(objection).append('\n'));
+        objections.forEach(
+                objection -> text.append("Objection: ").append(objection).append('\n'));
         notes.forEach(note -> text.append("Note: ").append(note).append('\n'));
-        return text + (objections.isEmpty()
-                ? "Nothing was found that keeps " + job + " from running.\n"
-                : job + " cannot run here: " + Words.count(objections.size(), "objection") + ".\n");
+        return text
+                + (objections.isEmpty()
+                        ? "Nothing was found that keeps " + job + " from running.\n"
+                        : job + " cannot run here: " + Words.count(objections.size(), "objection") + ".\n");
     }
 }

@@ -25,8 +25,9 @@ final class NameOptions {
 
     Optional<String> topicPrefix() {
         if (topicPrefix != null && !topicPrefix.matches("[A-Za-z0-9._-]{0,100}")) {
-            throw new ProblemException("'" + topicPrefix
-                    + "' cannot begin a topic's name; give a --topic-prefix of up to 100 letters, digits, '.', '-' and '_'");
+            throw new ProblemException(
+                    "'" + topicPrefix
+                            + "' cannot begin a topic's name; give a --topic-prefix of up to 100 letters, digits, '.', '-' and '_'");
         }
         return Optional.ofNullable(topicPrefix);
     }

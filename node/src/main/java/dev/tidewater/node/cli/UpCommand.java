@@ -1,11 +1,10 @@
 package dev.tidewater.node.cli;
 
-import java.util.stream.Stream;
-import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -133,14 +133,17 @@ final class UpCommand implements Runnable {
                 .filter(_ -> !createInput)
                 .ifPresent(kafka -> requireInputs(blueprint.security().accessTo(kafka), definition));
         // Nodes would wait for these to come up. Somebody who has just named them wants to hear that they are not.
-        blueprint.bootstrap().ifPresent(kafka -> prepareTopics(blueprint.security().accessTo(kafka), loaded, blueprint));
+        blueprint
+                .bootstrap()
+                .ifPresent(kafka -> prepareTopics(blueprint.security().accessTo(kafka), loaded, blueprint));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
         output.print(status, () -> describe(status, definition));
     }
 
     private void prepareTopics(KafkaAccess kafka, LoadedJob loaded, Blueprint blueprint) {
-        List<String> notes = Services.requireKafka(kafka, loaded.topics(), loaded.job(), blueprint.partitions(), blueprint.replicas());
+        List<String> notes = Services.requireKafka(
+                kafka, loaded.topics(), loaded.job(), blueprint.partitions(), blueprint.replicas());
         Stream.concat(notes.stream(), OutputChanges.find(kafka.clientConfig(), loaded.topics(), loaded.job()).stream())
                 .forEach(note -> output.remarks().println("Note: " + note));
     }

@@ -1,8 +1,8 @@
 package dev.tidewater.node.host;
 
-import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.NativeCompression;
+import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;

@@ -1,9 +1,7 @@
 package dev.tidewater.node.host;
 
-import java.util.ArrayList;
-import dev.tidewater.node.setup.LoadedJob;
-import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
+import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.KafkaTopics;
@@ -15,11 +13,13 @@ import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.LoadedJob;
 import dev.tidewater.node.state.StoredSavepoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,11 +44,13 @@ public final class Services {
     private Services() {}
 
     /** Creates the job's missing topics, or throws: it does not wait for Kafka. Returns what the operator should know. */
-    public static List<String> requireKafka(KafkaAccess access, Topics topics, Job job, int partitions, OptionalInt replicas) {
+    public static List<String> requireKafka(
+            KafkaAccess access, Topics topics, Job job, int partitions, OptionalInt replicas) {
         List<String> notes = new ArrayList<>();
         Logs.start();
         unreachable(access.bootstrap())
-                .or(() -> tryTopics(KafkaTopics::connect, access, topics, job, Optional.of(partitions), replicas, notes::add))
+                .or(() -> tryTopics(
+                        KafkaTopics::connect, access, topics, job, Optional.of(partitions), replicas, notes::add))
                 .ifPresent(obstacle -> {
                     throw new ProblemException(obstacle);
                 });
@@ -66,7 +68,8 @@ public final class Services {
     }
 
     /** Throws if Kafka cannot even be reached. */
-    public static KafkaCheck.Findings checkKafka(KafkaAccess access, LoadedJob loaded, OptionalInt partitions, OptionalInt replicas) {
+    public static KafkaCheck.Findings checkKafka(
+            KafkaAccess access, LoadedJob loaded, OptionalInt partitions, OptionalInt replicas) {
         requireReachable(access);
         return KafkaCheck.run(access.clientConfig(), loaded.topics(), loaded.job(), partitions, replicas);
     }
@@ -161,7 +164,9 @@ public final class Services {
         await(waitsFor, () -> {
             try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {
                 List<String> objections = kafka.checkStamps(timed);
-                if (!objections.isEmpty() && !isRecovered && kafka.isNew(config.loaded().topics())) {
+                if (!objections.isEmpty()
+                        && !isRecovered
+                        && kafka.isNew(config.loaded().topics())) {
                     throw new ProblemException("The job cannot start: " + String.join("; ", objections));
                 }
                 objections.forEach(objection -> LOG.warn("The job goes on, but {}", objection));
@@ -197,9 +202,12 @@ public final class Services {
         try (KafkaTopics kafka = connect.apply(access.clientConfig())) {
             if (partitions.isPresent()) {
                 kafka.createMissing(
-topics, topics.usedBy(job), JobTopicSettings.of(topics, job),
-                        partitions.get(),
-                        replicas).forEach(onNote);
+                                topics,
+                                topics.usedBy(job),
+                                JobTopicSettings.of(topics, job),
+                                partitions.get(),
+                                replicas)
+                        .forEach(onNote);
             } else {
                 kafka.requirePresent(topics, topics.usedBy(job)).forEach(onNote);
             }

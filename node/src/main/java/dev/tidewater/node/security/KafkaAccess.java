@@ -1,8 +1,5 @@
 package dev.tidewater.node.security;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import org.apache.kafka.common.config.SaslConfigs;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
@@ -12,9 +9,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.common.config.SaslConfigs;
 
 /**
  * Where Kafka is and how to get in. Every Kafka client of a node is set up from this.
@@ -53,7 +53,12 @@ public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile)
                     + " has ssl or sasl settings but no security.protocol; set it to SSL or SASL_SSL");
         }
         allow("urls", settings, SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
-        allow("files", settings, SaslConfigs.SASL_OAUTHBEARER_ASSERTION_FILE, SaslConfigs.SASL_OAUTHBEARER_ASSERTION_PRIVATE_KEY_FILE, SaslConfigs.SASL_OAUTHBEARER_ASSERTION_TEMPLATE_FILE);
+        allow(
+                "files",
+                settings,
+                SaslConfigs.SASL_OAUTHBEARER_ASSERTION_FILE,
+                SaslConfigs.SASL_OAUTHBEARER_ASSERTION_PRIVATE_KEY_FILE,
+                SaslConfigs.SASL_OAUTHBEARER_ASSERTION_TEMPLATE_FILE);
         return settings;
     }
 
@@ -62,9 +67,14 @@ public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile)
      * strangers. This file is the operator's own. A list that the operator has given stands.
      */
     private static void allow(String kind, Map<String, String> settings, String... names) {
-        List<String> named = Stream.of(names).map(settings::get).filter(Objects::nonNull).map(String::strip).toList();
+        List<String> named = Stream.of(names)
+                .map(settings::get)
+                .filter(Objects::nonNull)
+                .map(String::strip)
+                .toList();
         if (!named.isEmpty()) {
-            System.getProperties().putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed." + kind, String.join(",", named));
+            System.getProperties()
+                    .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed." + kind, String.join(",", named));
         }
     }
 }

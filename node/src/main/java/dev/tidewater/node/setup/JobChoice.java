@@ -30,7 +30,7 @@ public record JobChoice(
                 jars.isEmpty() ? before.jars : jars,
                 parameters.isEmpty() ? before.parameters : parameters,
                 name.or(before::name),
-topicPrefix.or(before::topicPrefix),
+                topicPrefix.or(before::topicPrefix),
                 inheritance.over(before.inheritance));
     }
 

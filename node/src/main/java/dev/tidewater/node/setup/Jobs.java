@@ -46,7 +46,7 @@ public final class Jobs {
                     choice.jars(),
                     choice.parameters(),
                     Optional.of(name),
-choice.topicPrefix(),
+                    choice.topicPrefix(),
                     choice.inheritance());
             return new LoadedJob(
                     name,

@@ -1,7 +1,7 @@
 package dev.tidewater.node.setup;
 
-import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.schema.Code;
 import java.util.List;
 import java.util.function.Supplier;

@@ -191,7 +191,7 @@ class JobsTest {
                         List.of(jars.split(" ")),
                         assignments,
                         Optional.ofNullable(name),
-Optional.empty(),
+                        Optional.empty(),
                         Inheritance.NONE),
                 directory);
     }
