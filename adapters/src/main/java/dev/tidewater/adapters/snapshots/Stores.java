@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Opens a snapshot store by its location. */
 public final class Stores {
@@ -32,6 +33,14 @@ public final class Stores {
             shares.forEach(OpenStore::close);
             throw e;
         }
-        return new SpreadStore(shares);
+        return new SpreadStore(s3.isMirrored() ? inPairs(shares) : shares);
+    }
+
+    /** Machines with neighbouring names are the likeliest to be lost together, so they go in different pairs. */
+    private static List<OpenStore> inPairs(List<OpenStore> servers) {
+        int pairs = servers.size() / 2;
+        return IntStream.range(0, pairs)
+                .<OpenStore>mapToObj(i -> new MirroredStore(servers.get(i), servers.get(pairs + i), System::nanoTime))
+                .toList();
     }
 }
