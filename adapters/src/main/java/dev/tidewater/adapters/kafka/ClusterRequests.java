@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -15,7 +16,10 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfig
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreatePartitionsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
@@ -69,6 +73,26 @@ final class ClusterRequests {
                 Connections.TIMEOUT_MILLIS,
                 CreatePartitionsResponse.class,
                 answer);
+    }
+
+    /** Those that a job makes and that not every service which speaks Kafka's protocol has. */
+    void findMissingRequests(Consumer<Result<List<String>>> then) {
+        connections.send(
+                brokers.any(),
+                Lane.QUERY,
+                new ApiVersionsRequest.Builder(),
+                Connections.TIMEOUT_MILLIS,
+                ApiVersionsResponse.class,
+                result -> then.accept(result.map(response -> Stream.of(
+                                ApiKeys.CREATE_PARTITIONS,
+                                ApiKeys.DELETE_RECORDS,
+                                ApiKeys.DESCRIBE_CONFIGS,
+                                ApiKeys.DESCRIBE_PRODUCERS,
+                                ApiKeys.INIT_PRODUCER_ID,
+                                ApiKeys.OFFSET_FOR_LEADER_EPOCH)
+                        .filter(key -> response.apiVersion(key.id) == null)
+                        .map(key -> key.name)
+                        .toList())));
     }
 
     void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
