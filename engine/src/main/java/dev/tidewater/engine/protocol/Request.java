@@ -31,13 +31,19 @@ public sealed interface Request {
     @Case(2)
     record ReadSpan(@Field(1) Span span, @Field(2) long fromCommit) implements OfSource {}
 
-    /** The next piece of what is in memory for a slice. Answered with {@link Response.WorkingSet}. */
+    /**
+     * The next piece of what is in memory for a slice. Answered with {@link Response.WorkingSet}.
+     *
+     * @param held earlier epochs whose caches the asker has. Keys that are unchanged since one of them may be left out.
+     */
     @Case(3)
     record ReadWorkingSet(
             @Field(1) Epoch epoch,
             @Field(2) Slice slice,
             @Field(3) int position,
-            @Field(310) Optional<Pass> pass) implements OfSource {
+            @Field(310) Optional<Pass> pass,
+            @Field(540) List<Epoch> held)
+            implements OfSource {
         /** An older build knows no passes, and asks for or sends everything. */
         public enum Pass {
             @Case(1)

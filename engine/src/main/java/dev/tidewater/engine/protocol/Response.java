@@ -17,15 +17,7 @@ public sealed interface Response {
     record Declined(@Field(1) String reason) implements Response {}
 
     @Case(2)
-    record Pages(@Field(2) List<PackedKey> packedKeys) implements Response {
-        public int bytes() {
-            int bytes = 0;
-            for (PackedKey key : packedKeys) {
-                bytes += key.key().length + key.pages().length;
-            }
-            return bytes;
-        }
-    }
+    record Pages(@Field(2) List<PackedKey> packedKeys) implements Response {}
 
     /** Holds a whole {@link Message.Reply} with state in it, as a {@link ShuffleCompressor} gives it. Only {@link RpcEndpoint} sees this. */
     @Case(540)

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Network.Lane;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.wire.MalformedException;
 import dev.tidewater.engine.wire.ShuffleCompressor;
 import java.time.Duration;
@@ -217,7 +218,8 @@ public final class RpcEndpoint implements Network.Listener {
         };
         int payloadBytes = switch (response) {
             case Response.Bytes piece -> piece.bytes().length;
-            case Response.Pages pages -> pages.bytes();
+            case Response.Pages pages -> PackedKey.bytesOf(pages.packedKeys());
+            case Response.WorkingSet keys -> PackedKey.bytesOf(keys.packedKeys());
             case Response.Value(ReadAnswer answer) -> answer.bytes();
             default -> 0;
         };

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ import org.junit.jupiter.api.Test;
 class MovingAgainTest extends StagedJob {
     private final List<CoverageMark> seen = new ArrayList<>();
     private boolean bulkIsLost;
+    private boolean workingSetsPass;
     private int fetches;
+    private int keysSent;
     private Map<Range, String> atFirst = Map.of();
 
     @BeforeEach
@@ -39,6 +42,21 @@ class MovingAgainTest extends StagedJob {
         serveEveryKey();
 
         assertThat(owners()).isEqualTo(atFirst);
+        assertThat(fetches).isZero();
+    }
+
+    @Test
+    void aWorkingSetIsSentOnceHoweverOftenItsRangeGoesBackAndForth() {
+        workingSetsPass = true;
+        rescale(8);
+        int sentOnce = keysSent;
+        assertThat(sentOnce).isPositive();
+
+        rescale(5, 8, 5, 8);
+        fetches = 0;
+        serveEveryKey();
+
+        assertThat(keysSent).isEqualTo(sentOnce);
         assertThat(fetches).isZero();
     }
 
@@ -95,8 +113,11 @@ class MovingAgainTest extends StagedJob {
         if (message instanceof Message.Call call) {
             fetches += call.request() instanceof Request.Fetch ? 1 : 0;
             return !bulkIsLost
-                    || !(call.request() instanceof Request.ReadWorkingSet
+                    || !((call.request() instanceof Request.ReadWorkingSet && !workingSetsPass)
                             || call.request() instanceof Request.ReadSpan);
+        }
+        if (message instanceof Message.Reply(long _, Response.WorkingSet piece)) {
+            keysSent += piece.packedKeys().size();
         }
         return true;
     }

@@ -30,6 +30,15 @@ public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
         return new PackedKey(key, out.toArray());
     }
 
+    /** About what they take in a message. */
+    public static int bytesOf(List<PackedKey> keys) {
+        int bytes = 0;
+        for (PackedKey key : keys) {
+            bytes += key.key.length + key.pages.length + Long.BYTES;
+        }
+        return bytes;
+    }
+
     public List<Page> unpack() {
         List<Page> unpacked = new ArrayList<>();
         byte[] last = CellNames.FIRST;

@@ -248,7 +248,7 @@ public final class RangeCache {
 
     /**
      * Copies out about {@code maxBytes} of a slice's working set, and returns where to go on from, or -1 at the end.
-     * Keys that come or go meanwhile may be missed or repeated.
+     * Keys that come or go meanwhile may be missed or repeated. A key that is allowed no bytes is left out.
      */
     public int exportWorkingSet(
             Slice slice,
@@ -262,10 +262,11 @@ public final class RangeCache {
         for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
             CachedKey key = table.at(slot);
             bytes += VISIT_BYTES;
-            if (key != null && slice.contains(key.hash)) {
+            int keyBytes = key != null && slice.contains(key.hash) ? bytesByHash.applyAsInt(key.hash) : 0;
+            if (key != null && keyBytes > 0) {
                 pages.clear();
                 if (key.pageCount() > 0) {
-                    memory.export.addWorkingSet(key.forReading(), bytesByHash.applyAsInt(key.hash), part, pages);
+                    memory.export.addWorkingSet(key.forReading(), keyBytes, part, pages);
                 }
                 if (key.packed != null || !pages.isEmpty()) {
                     out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));

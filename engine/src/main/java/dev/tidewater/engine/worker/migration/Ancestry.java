@@ -88,6 +88,16 @@ public final class Ancestry {
         return false;
     }
 
+    /** Whether one of some earlier epochs closed with the state that a key has now. */
+    boolean isStillAsInAny(List<Epoch> earlier, int hash) {
+        for (Epoch epoch : earlier) {
+            if (written != null && isUnchangedSince(epoch, hash)) {
+                return !written.contains(hash);
+            }
+        }
+        return false;
+    }
+
     /** The epochs that it knows about, newest first. */
     List<Epoch> epochs() {
         return links.stream().map(Link::epoch).distinct().toList();

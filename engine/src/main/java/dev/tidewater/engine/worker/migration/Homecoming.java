@@ -47,9 +47,11 @@ final class Homecoming {
         }
     }
 
-    /** Whether this source's cache is taken up in place, so that nothing of it need be sent. */
-    boolean takesUp(Grant.Source source) {
-        return epochs.contains(source.epoch());
+    /** How far this source had got with its own working set, if its cache is taken up in place, so that nothing of it need be sent. */
+    Optional<WorkingSetCopy> takenUp(Grant.Source source) {
+        return epochs.contains(source.epoch())
+                ? frozenCopies.apply(source.epoch()).map(RangeState::workingSet)
+                : Optional.empty();
     }
 
     void tick() {

@@ -161,7 +161,7 @@ public final class MigrationSource {
                         read.slice(),
                         Math.max(0, read.position()),
                         facilities.settings().transferChunkBytes(),
-                        _ -> WORKING_SET_BYTES_PER_KEY,
+                        hash -> state.ancestry().isStillAsInAny(read.held(), hash) ? 0 : WORKING_SET_BYTES_PER_KEY,
                         partOf(read),
                         keys);
         return new Response.WorkingSet(keys, next, state.workingSet().lacksKeys());

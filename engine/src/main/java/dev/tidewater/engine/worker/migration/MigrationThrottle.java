@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.migration;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.cell.PackedKey;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -112,7 +113,7 @@ public final class MigrationThrottle {
 
     /** Hears of an answer to misses, whether this node gives it or gets it. */
     void onMissesAnswered(Response.Pages answer) {
-        window.onMisses(answer.bytes()
+        window.onMisses(PackedKey.bytesOf(answer.packedKeys())
                 + (long) TransferRate.BYTES_PER_MISS * answer.packedKeys().size());
     }
 

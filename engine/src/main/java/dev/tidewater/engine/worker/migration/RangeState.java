@@ -109,7 +109,7 @@ public final class RangeState {
                     spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
         }
         homecoming.onHandovers(handed);
-        workingSet.start(homecoming::takesUp);
+        workingSet.start(homecoming::takenUp);
     }
 
     private Tasks.Kind kindOfFold() {

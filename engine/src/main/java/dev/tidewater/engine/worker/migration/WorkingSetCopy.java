@@ -1,8 +1,10 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
@@ -10,19 +12,28 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * Brings what the old owners had in memory, which ends most misses long before the files land. It is only a help.
  *
  * <p>The first pass brings a brief of each key, which is enough for its next calls. The second brings their read-ahead, at leisure.
  * An old owner that gave the range up before it had every brief says so, and those before it are then asked too.
+ *
+ * <p>A range that has been on this worker before asks only for what the caches that it left here lack. It goes on where those epochs
+ * stopped, and has the later owners leave out the keys that they got from here and never changed.
  */
 final class WorkingSetCopy {
+    private static final int END = Integer.MAX_VALUE;
+
+    private record PassOf(Epoch source, Pass pass) {}
+
     private final TermContext facilities;
     private final PreviousOwners sources;
     private final Ancestry ancestry;
@@ -30,7 +41,8 @@ final class WorkingSetCopy {
     private final RangeCache cache;
     private final Set<Source> asked = new HashSet<>();
     private final List<Source> owingRest = new ArrayList<>();
-    private Predicate<Source> isHere = _ -> false;
+    private final Map<PassOf, Integer> positions = new HashMap<>();
+    private Function<Source, Optional<WorkingSetCopy>> takenUp = _ -> Optional.empty();
     private Pass pass = Pass.BRIEFS;
     private int running;
     private boolean stopped;
@@ -45,9 +57,9 @@ final class WorkingSetCopy {
         this.cache = cache;
     }
 
-    /** @param isTakenUp whether a source's cache is on this worker, and is taken up in place */
-    void start(Predicate<Source> isTakenUp) {
-        isHere = isTakenUp;
+    /** @param here finds a source's own copy, if its cache is on this worker and is taken up in place */
+    void start(Function<Source, Optional<WorkingSetCopy>> here) {
+        takenUp = here;
         failed = sources.predecessors()
                         .mapToLong(source ->
                                 source.range().slice().intersect(slice).width())
@@ -83,17 +95,21 @@ final class WorkingSetCopy {
         if (!asked.add(source)) {
             return;
         }
-        if (isHere.test(source)) {
+        if (takenUp.apply(source).isPresent()) {
             lacksKeys = true;
             askThoseBefore(source);
         } else {
             running++;
-            pull(source, 0);
+            resume(source);
         }
     }
 
-    /** Only the nearest: each of them says whether to go further back. */
     private void askThoseBefore(Source later) {
+        nearestBefore(later).forEach(this::ask);
+    }
+
+    /** Only the nearest: each of them says whether to go further back. */
+    private List<Source> nearestBefore(Source later) {
         Slice wanted = later.range().slice().intersect(slice);
         List<Source> nearest = new ArrayList<>();
         for (Source source : sources.usable().toList()) {
@@ -105,7 +121,34 @@ final class WorkingSetCopy {
                 nearest.add(source);
             }
         }
-        nearest.forEach(this::ask);
+        return nearest;
+    }
+
+    private void resume(Source source) {
+        Slice wanted = source.range().slice().intersect(slice);
+        int position = sources.usable()
+                .flatMap(other -> takenUp.apply(other).stream())
+                .filter(earlier -> earlier.slice.covers(wanted))
+                .mapToInt(earlier -> earlier.positions.getOrDefault(new PassOf(source.epoch(), pass), 0))
+                .max()
+                .orElse(0);
+        lacksKeys |= position > 0;
+        pull(source, position);
+    }
+
+    /** The epochs here whose caches lack nothing that an earlier owner has. */
+    private List<Epoch> wholeCachesBefore(Source source) {
+        if (!facilities.features().has(Feature.WRITTEN_KEYS)) {
+            return List.of();
+        }
+        return sources.usable()
+                .filter(earlier -> earlier.epoch().compareTo(source.epoch()) < 0)
+                .filter(earlier -> takenUp.apply(earlier)
+                        .filter(copy ->
+                                !copy.lacksKeys || nearestBefore(earlier).isEmpty())
+                        .isPresent())
+                .map(Source::epoch)
+                .toList();
     }
 
     private void pull(Source source, int position) {
@@ -113,7 +156,10 @@ final class WorkingSetCopy {
             onSourceDone();
             return;
         }
-        Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position, Optional.of(pass));
+        List<Epoch> held = wholeCachesBefore(source);
+        lacksKeys |= !held.isEmpty();
+        Request.ReadWorkingSet request =
+                new Request.ReadWorkingSet(source.epoch(), slice, position, Optional.of(pass), held);
         CopyRank rank = pass == Pass.BRIEFS ? CopyRank.WORKING_SET : CopyRank.READ_AHEAD;
         sources.askPaced(
                 rank,
@@ -125,6 +171,7 @@ final class WorkingSetCopy {
 
     private void onPiece(Source source, Response.WorkingSet piece) {
         piece.packedKeys().forEach(key -> take(source, key));
+        positions.put(new PassOf(source.epoch(), pass), piece.nextPosition() >= 0 ? piece.nextPosition() : END);
         if (pass == Pass.BRIEFS && piece.lacksKeys()) {
             askThoseBefore(source);
         }
@@ -148,7 +195,7 @@ final class WorkingSetCopy {
         if (--running == 0 && pass == Pass.BRIEFS) {
             pass = Pass.REST;
             running = owingRest.size();
-            owingRest.forEach(source -> pull(source, 0));
+            owingRest.forEach(this::resume);
         }
     }
 
@@ -159,6 +206,10 @@ final class WorkingSetCopy {
         } else if (pass == Pass.BRIEFS) {
             cache.inherit(key);
         } else {
+            if (cache.isTakingUp()) {
+                // Its brief may lie in a frozen cache.
+                cache.inherit(key);
+            }
             cache.inheritRest(key);
         }
     }
