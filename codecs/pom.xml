@@ -7,7 +7,7 @@
     <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-codecs</artifactId>
-  <description>Codecs for JSON, Protobuf and Avro. A job brings the library that it needs, in its own version.</description>
+  <description>Codecs for JSON, Protobuf, Avro, schema registries and Kafka's serdes. A job brings the library that it needs, in its own version.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -44,6 +44,11 @@
       <groupId>org.apache.avro</groupId>
       <artifactId>avro</artifactId>
       <version>1.12.2</version>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
       <optional>true</optional>
     </dependency>
   </dependencies>

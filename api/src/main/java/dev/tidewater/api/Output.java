@@ -27,6 +27,12 @@ public record Output<K, V>(
 
     public Output {
         keyCodec = keyCodec.forKeys();
+        if (kind != Kind.INTERNAL && keyCodec instanceof RemoteSchemaCodec<K> remote) {
+            keyCodec = remote.forOutput(topic, true);
+        }
+        if (kind != Kind.INTERNAL && valueCodec instanceof RemoteSchemaCodec<V> remote) {
+            valueCodec = remote.forOutput(topic, false);
+        }
         if (kind == Kind.INTERNAL && !INTERNAL_NAME.matcher(topic).matches()) {
             throw new IllegalArgumentException(
                     "'" + topic + "' cannot name an internal topic; use up to 100 letters, digits, '-' and '_'");

@@ -33,6 +33,20 @@ public final class Stage<K, V> {
             throw new IllegalArgumentException("stage " + parts.name
                     + " reads a topic that is not partitioned by key, so it can have no timers and answer no reads");
         }
+        if (hasKeysWithSchemaIds() && (parts.onTimer != null || parts.view != null || !parts.states.isEmpty())) {
+            throw new IllegalArgumentException("the keys of stage " + parts.name
+                    + " hold a schema's id, so one key may come in different bytes. Emit to an internal topic, and"
+                    + " keep the state, the timers and the view in the next stage");
+        }
+    }
+
+    /** Whether all the records of a key come to one partition in the same bytes. */
+    public boolean admitsState() {
+        return parts.partitioner != Partitioner.NONE && !hasKeysWithSchemaIds();
+    }
+
+    private boolean hasKeysWithSchemaIds() {
+        return !parts.isInternal && parts.keyCodec instanceof RemoteSchemaCodec;
     }
 
     public String name() {

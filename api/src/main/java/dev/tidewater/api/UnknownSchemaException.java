@@ -2,7 +2,9 @@ package dev.tidewater.api;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says that a codec cannot tell yet whether some bytes are a value, since they name a schema that it does not have.
@@ -16,20 +18,61 @@ public final class UnknownSchemaException extends BadRecordException {
 
     private final byte[] header;
     private final byte[][] knownHeaders;
+    private final boolean isPending;
+    private final @Nullable String reason;
 
     /**
      * @param header the first bytes of the value, which name its schema. The very first must be the same for all the codec's schemas
      * @param knownHeaders those of the schemas that the codec reads
      */
     public UnknownSchemaException(byte[] header, List<byte[]> knownHeaders) {
-        super("its header " + HexFormat.of().formatHex(header) + " names no known schema");
-        if (header.length == 0) {
+        this(header, knownHeaders, false, null);
+    }
+
+    /**
+     * For a codec that has looked the schema up.
+     *
+     * @param reason why it cannot read that schema, and what to do
+     */
+    public UnknownSchemaException(byte[] header, String reason) {
+        this(header, List.of(), false, reason);
+    }
+
+    private UnknownSchemaException(
+            byte[] header, List<byte[]> knownHeaders, boolean isPending, @Nullable String reason) {
+        super((isPending
+                        ? "its schema is being looked up"
+                        : "its header " + HexFormat.of().formatHex(header) + " names no known schema")
+                + (reason == null ? "" : ": " + reason));
+        this.isPending = isPending;
+        this.reason = reason;
+        if (header.length == 0 && !isPending) {
             throw new IllegalArgumentException("a schema's header needs at least one byte");
         }
         this.header = header.clone();
         this.knownHeaders = knownHeaders.stream().map(byte[]::clone).toArray(byte[][]::new);
     }
 
+    /** The codec has asked for a schema, and expects the answer at any moment. It is asked again many times a second. */
+    public static UnknownSchemaException pending() {
+        return new UnknownSchemaException(new byte[0], List.of(), true, null);
+    }
+
+    /** The codec gets no answer, for a reason that {@code status} shows. */
+    public static UnknownSchemaException pending(String reason) {
+        return new UnknownSchemaException(new byte[0], List.of(), true, reason);
+    }
+
+    /** Whether the codec has yet to learn what the schema is. Such a record is not rejected, even by an operator's verdict. */
+    public boolean isPending() {
+        return isPending;
+    }
+
+    public Optional<String> reason() {
+        return Optional.ofNullable(reason);
+    }
+
+    /** Empty if it is pending. */
     public byte[] header() {
         return header.clone();
     }

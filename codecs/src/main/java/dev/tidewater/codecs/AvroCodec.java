@@ -80,6 +80,16 @@ public final class AvroCodec<T> implements Codec<T> {
         return codec;
     }
 
+    /**
+     * Reads whatever a registry's schemas wrote that this one can resolve, and registers this one for an output. State and internal topics keep
+     * this codec's form, which is {@link #fingerprinted} if it was bare.
+     */
+    public SchemaRegistryCodec<T> in(SchemaRegistry registry) {
+        AvroCodec<T> bare = new AvroCodec<>(model, schema, new byte[0], sortsMaps, acceptsLosses);
+        return new SchemaRegistryCodec<>(
+                header.length == 0 ? fingerprinted() : this, new AvroInRegistry<>(bare, schema, model), registry);
+    }
+
     // Keeps stored keys with a map in them reachable. Off by default, since equal keys can then have different bytes.
     // Turn it on when an upgrade is refused with its name, or the keys of an output must keep their bytes. No gain
     // was measured. See journal/bugs/bug-V9-answers-and-encodings.md.
@@ -171,7 +181,16 @@ public final class AvroCodec<T> implements Codec<T> {
         if (version == null) {
             throw RegistryFraming.refusalOf(bytes, offset, length, versions.keySet());
         }
-        int bodyLength = length - header.length;
+        return decode(version, bytes, headerEnd, length - header.length);
+    }
+
+    /** For bare bytes of another schema, which this one can resolve. */
+    RegistryFormat.Reader<T> readerOf(Schema written) {
+        Version<T> version = versionOf(written);
+        return (bytes, offset, length) -> decode(version, bytes, offset, length);
+    }
+
+    private T decode(Version<T> version, byte[] bytes, int headerEnd, int bodyLength) {
         try {
             AvroBounds.check(version.schema(), bytes, headerEnd, bodyLength);
         } catch (IOException | RuntimeException e) {
@@ -189,7 +208,6 @@ public final class AvroCodec<T> implements Codec<T> {
         }
     }
 
-    @SuppressWarnings("unchecked")
     private void accept(byte[] itsHeader, Schema written) {
         SchemaCompatibility.SchemaCompatibilityResult result = SchemaCompatibility.checkReaderWriterCompatibility(
                         schema, written)
@@ -198,8 +216,12 @@ public final class AvroCodec<T> implements Codec<T> {
             throw new IllegalArgumentException(
                     schema.getFullName() + " cannot read what " + written + " wrote: " + result.getIncompatibilities());
         }
-        versions.putIfAbsent(
-                ByteBuffer.wrap(itsHeader), new Version<T>(written, model.createDatumReader(written, schema)));
+        versions.putIfAbsent(ByteBuffer.wrap(itsHeader), versionOf(written));
+    }
+
+    @SuppressWarnings("unchecked")
+    private Version<T> versionOf(Schema written) {
+        return new Version<T>(written, model.createDatumReader(written, schema));
     }
 
     @SuppressWarnings("unchecked")

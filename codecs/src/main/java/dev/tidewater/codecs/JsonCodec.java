@@ -77,6 +77,17 @@ public final class JsonCodec<T> implements Codec<T> {
         return new JsonCodec<>(type, mapper, JsonFields.hasUnorderedSet(type, mapper), false);
     }
 
+    /** Reads the records of any of a registry's JSON Schemas, and for an output registers one that is worked out from the type. */
+    public SchemaRegistryCodec<T> in(SchemaRegistry registry) {
+        return new SchemaRegistryCodec<>(
+                this, new JsonInRegistry<>(this, () -> JsonSchemas.of(type, mapper)), registry);
+    }
+
+    /** As {@link #in(SchemaRegistry)}, with the schema to register. Values are not checked against it. */
+    public SchemaRegistryCodec<T> in(SchemaRegistry registry, String jsonSchema) {
+        return new SchemaRegistryCodec<>(this, new JsonInRegistry<>(this, () -> jsonSchema), registry);
+    }
+
     // Keeps stored keys with a set in them reachable. Off by default, since equal keys can then have different bytes.
     // Turn it on when an upgrade is refused with its name, or the keys of an output must keep their bytes. No gain
     // was measured. See journal/bugs/bug-A17-five-silent-mistakes.md.

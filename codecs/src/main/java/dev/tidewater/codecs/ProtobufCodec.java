@@ -29,6 +29,19 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         return new ProtobufCodec<>(parser);
     }
 
+    /**
+     * Reads the message of this name from any of a registry's schemas, wherever that declares it, and for an output registers its file
+     * and those that it imports. Needs {@code protobuf-java}.
+     */
+    public SchemaRegistryCodec<T> in(SchemaRegistry registry) {
+        T empty = empty();
+        if (!HAS_DESCRIPTORS || !ProtobufInRegistry.describes(empty)) {
+            throw new IllegalArgumentException(empty.getClass().getName()
+                    + " was generated for protobuf-javalite and has no schema; use protobuf-java, or RegistryCodec");
+        }
+        return new SchemaRegistryCodec<>(this, new ProtobufInRegistry<>(this, empty), registry);
+    }
+
     /** Fields may come and go, so {@link #describeFields} names them instead. */
     @Override
     public String format() {
@@ -37,10 +50,14 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
 
     @Override
     public String describeFields() {
+        T empty = empty();
+        String described = HAS_DESCRIPTORS ? ProtobufFields.describe(empty) : "";
+        return described.isEmpty() ? LiteFields.describe(empty) : described;
+    }
+
+    private T empty() {
         try {
-            T empty = parser.parsePartialFrom(new byte[0]);
-            String described = HAS_DESCRIPTORS ? ProtobufFields.describe(empty) : "";
-            return described.isEmpty() ? LiteFields.describe(empty) : described;
+            return parser.parsePartialFrom(new byte[0]);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the parser refuses an empty message", e);
         }

@@ -3,7 +3,6 @@ package dev.tidewater.codecs;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 /**
  * JSON or Protobuf in a schema registry's framing: a zero byte and a schema's id before each value. No registry is asked, so the ids
  * are named here, and a record with another id {@linkplain UnknownSchemaException waits}. For Avro, see {@link AvroCodec#registered}.
+ * A {@link SchemaRegistryCodec} asks the registry instead.
  */
 public final class RegistryCodec<T> implements Codec<T> {
     /** Stands for the path to the first message of a file. */
@@ -68,19 +68,19 @@ public final class RegistryCodec<T> implements Codec<T> {
         }
         Stream<byte[]> paths = messageIndexes.equals(List.of(0))
                 ? Stream.of(FIRST_MESSAGE, FIRST_MESSAGE_IN_FULL)
-                : Stream.of(pathOf(messageIndexes));
+                : Stream.of(RegistryFraming.pathOf(messageIndexes));
         return new RegistryCodec<>(
                 protobuf, listOf(id, otherIds), paths.map(ByteBuffer::wrap).toList());
     }
 
     @Override
     public byte[] encode(T value) {
-        return concat(prefix, body.encode(value));
+        return RegistryFraming.concat(prefix, body.encode(value));
     }
 
     @Override
     public byte[] encodeOutput(T value) {
-        return concat(prefix, body.encodeOutput(value));
+        return RegistryFraming.concat(prefix, body.encodeOutput(value));
     }
 
     @Override
@@ -160,30 +160,10 @@ public final class RegistryCodec<T> implements Codec<T> {
                 .array();
     }
 
-    /** Their count and then each, as zigzag varints. */
-    private static byte[] pathOf(List<Integer> indexes) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        Stream.concat(Stream.of(indexes.size()), indexes.stream()).forEach(number -> {
-            long left = 2L * number;
-            for (; left >= 0x80; left >>= 7) {
-                out.write((int) (left | 0x80));
-            }
-            out.write((int) left);
-        });
-        return out.toByteArray();
-    }
-
     private static List<Integer> listOf(int id, int[] otherIds) {
         return IntStream.concat(IntStream.of(id), IntStream.of(otherIds))
                 .distinct()
                 .boxed()
                 .toList();
-    }
-
-    private static byte[] concat(byte[] first, byte[] second) {
-        return ByteBuffer.allocate(first.length + second.length)
-                .put(first)
-                .put(second)
-                .array();
     }
 }

@@ -2,11 +2,13 @@ package dev.tidewater.codecs;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.UnknownSchemaException;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A schema registry's clients put a zero byte and a schema's id before each value. */
 final class RegistryFraming {
@@ -16,6 +18,17 @@ final class RegistryFraming {
 
     static byte[] headerOf(int id) {
         return ByteBuffer.allocate(HEADER_BYTES).put((byte) 0).putInt(id).array();
+    }
+
+    /** @throws BadRecordException if the bytes begin with no id that a registry gives out */
+    static int idOf(byte[] bytes, int offset, int length) {
+        int id = length < HEADER_BYTES || bytes[offset] != 0
+                ? 0
+                : ByteBuffer.wrap(bytes).getInt(offset + 1);
+        if (id <= 0) {
+            throw noSchemaIn(Arrays.copyOfRange(bytes, offset, offset + Math.min(length, HEADER_BYTES)));
+        }
+        return id;
     }
 
     /**
@@ -32,16 +45,38 @@ final class RegistryFraming {
         boolean mayBeNew = header.length == usual.length
                 && header[0] == usual[0]
                 && (header.length != HEADER_BYTES || ByteBuffer.wrap(header).getInt(1) > 0);
-        return mayBeNew
-                ? new UnknownSchemaException(header, known)
-                : new BadRecordException("it begins with the bytes '"
-                        + HexFormat.of().formatHex(header) + "', which cannot name a schema");
+        return mayBeNew ? new UnknownSchemaException(header, known) : noSchemaIn(header);
+    }
+
+    private static BadRecordException noSchemaIn(byte[] header) {
+        return new BadRecordException(
+                "it begins with the bytes '" + HexFormat.of().formatHex(header) + "', which cannot name a schema");
+    }
+
+    /** Where a Protobuf message is in its file: the count of its indexes and then each, as zigzag varints. */
+    static byte[] pathOf(List<Integer> indexes) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        Stream.concat(Stream.of(indexes.size()), indexes.stream()).forEach(number -> {
+            long left = 2L * number;
+            for (; left >= 0x80; left >>= 7) {
+                out.write((int) (left | 0x80));
+            }
+            out.write((int) left);
+        });
+        return out.toByteArray();
+    }
+
+    static byte[] concat(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
     }
 
     /** What to add to the complaint about bytes that a bare codec could not read. */
     static String hintFor(byte[] bytes, int offset, int length) {
         return length > Integer.BYTES && bytes[offset] == 0
-                ? "; it may be in a schema registry's framing, which RegistryCodec reads"
+                ? "; it may be in a schema registry's framing, which RegistryCodec reads, as does a codec that is in(registry)"
                 : "";
     }
 }

@@ -23,6 +23,7 @@ import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.worker.Worker;
@@ -64,6 +65,9 @@ final class Cluster {
             SETTINGS.heartbeatInterval().plus(SETTINGS.tickInterval()).toNanos();
 
     private static final long PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private static final long SCHEMA_RETRY_NANOS =
+            SETTINGS.failureTimeout().multipliedBy(2).toNanos();
 
     private static final long MOST_TIMER_CALLS = 1_000_000;
 
@@ -162,10 +166,20 @@ final class Cluster {
         for (int round = 0; round < MOST_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
             status = runUntilAnswered();
         }
+        // A registry may have come back since the job last asked it.
+        for (long since = loop.nanos(); awaitsSchemas(status) && loop.nanos() - since < SCHEMA_RETRY_NANOS; ) {
+            status = runUntilAnswered();
+        }
         List<String> problems = status.problems().stream().map(Problem::text).toList();
         if (!problems.isEmpty()) {
             throw new AssertionError("the job is stuck: " + String.join("; ", problems));
         }
+    }
+
+    private static boolean awaitsSchemas(JobStatus status) {
+        return status.problems().stream()
+                .anyMatch(
+                        problem -> problem.is(InputProblem.SCHEMA_PENDING) || problem.is(InputProblem.UNKNOWN_SCHEMA));
     }
 
     private static boolean awaitsTables(JobStatus status) {

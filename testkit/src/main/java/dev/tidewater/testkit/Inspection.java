@@ -2,7 +2,6 @@ package dev.tidewater.testkit;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.View;
 import dev.tidewater.api.spi.StoredState;
@@ -38,7 +37,7 @@ final class Inspection {
     }
 
     private <K, V> Stage<K, V> of(Stage<K, V> stage) {
-        if (stage.partitioner() == Partitioner.NONE) {
+        if (!stage.admitsState()) {
             return stage;
         }
         View<K> view = (key, state) -> {

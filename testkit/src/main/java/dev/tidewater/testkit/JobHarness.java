@@ -8,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
@@ -207,7 +208,7 @@ public final class JobHarness {
                 .findFirst()
                 .orElseThrow(() -> unknown(
                         "stage", name, job.stages().stream().map(Stage::name).toList()));
-        if (stage.partitioner() == Partitioner.NONE) {
+        if (!stage.admitsState()) {
             throw new IllegalArgumentException("stage " + name + " is not keyed, so it has no state");
         }
         Request.Read read = new Request.Read(name, encodeKey(stage, key), Optional.empty(), false);
@@ -246,7 +247,12 @@ public final class JobHarness {
     }
 
     private static <T> @Nullable T decode(Codec<T> codec, byte @Nullable [] bytes) {
-        return bytes == null ? null : codec.decode(bytes, 0, bytes.length);
+        if (bytes == null) {
+            return null;
+        }
+        return codec instanceof RemoteSchemaCodec<T>
+                ? codec.decodeInput(bytes, 0, bytes.length)
+                : codec.decode(bytes, 0, bytes.length);
     }
 
     private static IllegalArgumentException unknown(String kind, String name, List<String> known) {

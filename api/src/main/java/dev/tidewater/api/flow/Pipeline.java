@@ -3,7 +3,6 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -82,11 +81,13 @@ public final class Pipeline {
     @SuppressWarnings("unchecked") // The stage was made by a builder of these types.
     private <K, V> Flow<K, V> start(StagePlan<K, V> stage, Branches<K, V> records) {
         Stage<K, V> settings = (Stage<K, V>) stage.settings();
-        boolean isAtHome = settings.partitioner() != Partitioner.NONE;
         ToLongFunction<V> timeField = timeFieldOf(stage);
         LateRecords<V> late = new LateRecords<>(true, timeField != null, timeField);
         return new Flow<>(
-                new Place<>(this, stage, settings.keyCodec(), isAtHome, true), records, late, settings.valueCodec());
+                new Place<>(this, stage, settings.keyCodec(), settings.admitsState(), true),
+                records,
+                late,
+                settings.valueCodec());
     }
 
     @SuppressWarnings("unchecked") // As above.

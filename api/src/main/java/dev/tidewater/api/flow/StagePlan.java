@@ -7,6 +7,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -185,7 +186,8 @@ final class StagePlan<K, V> {
         try {
             placed.operator().onTimer(key, timer, context);
         } catch (BadRecordException e) {
-            if (!placed.operator().needs().contains(Operator.Needs.EVENT_TIME)) {
+            if (e instanceof UnknownSchemaException
+                    || !placed.operator().needs().contains(Operator.Needs.EVENT_TIME)) {
                 throw e;
             }
             throw new IllegalStateException(

@@ -24,6 +24,11 @@ public final class BoundedLateness implements WatermarkRule {
             return Optional.empty();
         }
 
+        /** Whether the last record's time is likely to be readable within milliseconds. */
+        default boolean waitsBriefly() {
+            return false;
+        }
+
         /** Whether a record gives no time, by the leader's decision or an operator's. */
         default boolean isWithheld(Records records, int index) {
             return false;
@@ -213,6 +218,11 @@ public final class BoundedLateness implements WatermarkRule {
         }
         interrupted = true;
         interruptedNanos = nanos;
+    }
+
+    @Override
+    public boolean holdsBriefly() {
+        return timestamps.waitsBriefly();
     }
 
     @Override

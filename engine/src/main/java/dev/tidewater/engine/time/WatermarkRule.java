@@ -41,6 +41,11 @@ public interface WatermarkRule {
     /** Says that a write to its topic has just waited for another second or so, and others may have waited behind that. */
     default void onSlowWrite(long nanos) {}
 
+    /** Whether its last {@link #HOLD} is likely to end within milliseconds. */
+    default boolean holdsBriefly() {
+        return false;
+    }
+
     /** Why the watermark does not follow the records. */
     default Optional<Problem> problem(String topic) {
         return Optional.empty();

@@ -3,6 +3,7 @@ package dev.tidewater.node.drill;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.node.setup.LoadedJob;
@@ -129,6 +130,10 @@ final class CodecDrill {
     private <T> Consumer<byte[]> rewriting(Codec<T> codec) {
         if (!loaded.allowsWarmUp() && !isShipped(codec)) {
             return _ -> {};
+        }
+        if (codec instanceof RemoteSchemaCodec<T>) {
+            // This also has the schema's id looked up before any event waits for it.
+            return bytes -> codec.encodeOutput(codec.decodeInput(bytes, 0, bytes.length));
         }
         return bytes -> codec.encodeOutput(codec.decode(bytes, 0, bytes.length));
     }

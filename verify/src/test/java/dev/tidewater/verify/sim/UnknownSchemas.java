@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
@@ -41,6 +42,9 @@ abstract class UnknownSchemas extends StagedCounts {
     static final class Framed implements Codec<Long> {
         BooleanSupplier knowsNew = () -> false;
 
+        /** What it throws instead, while it has no answer about a schema. */
+        Optional<UnknownSchemaException> pending = Optional.empty();
+
         @Override
         public byte[] encode(Long millis) {
             return frame(OLD, millis);
@@ -50,7 +54,7 @@ abstract class UnknownSchemas extends StagedCounts {
         public Long decode(byte[] bytes, int offset, int length) {
             int id = ByteBuffer.wrap(bytes).getInt(offset + 1);
             if (id != OLD && !(id == NEW && knowsNew.getAsBoolean())) {
-                throw new UnknownSchemaException(header(id), List.of(header(OLD)));
+                throw pending.orElseGet(() -> new UnknownSchemaException(header(id), List.of(header(OLD))));
             }
             return ByteBuffer.wrap(bytes).getLong(offset + 5);
         }
@@ -126,6 +130,35 @@ abstract class UnknownSchemas extends StagedCounts {
         pass(10);
 
         assertSettled(3, 2);
+    }
+
+    @Test
+    void noVerdictRejectsARecordWhileItsRegistryIsDown() {
+        order(new Remedy.RejectSchema(INPUT, SchemaSelector.of(false, List.of("1"), true)));
+        codec.pending = Optional.of(UnknownSchemaException.pending("the registry is down"));
+        sendRound(NEW);
+        restart(cluster.machines());
+        pass(60);
+        assertThat(problems()).anyMatch(problem -> problem.endsWith("for a schema: the registry is down"));
+
+        codec.knowsNew = () -> true;
+        pass(20);
+
+        assertSettled(1, 0);
+    }
+
+    @Test
+    void aLookUpIsNoProblemAndCostsLittleMoreThanItTakes() {
+        codec.pending = Optional.of(UnknownSchemaException.pending());
+        produceRound(NEW);
+        pass(2);
+        assertThat(problems()).isEmpty();
+
+        int[] askedSince = {0};
+        codec.knowsNew = () -> askedSince[0]++ >= 8;
+        pass(2);
+
+        assertSettled(1, 0);
     }
 
     @Test

@@ -11,5 +11,6 @@ public enum InputProblem implements ProblemCode {
     INPUT_TRUNCATED,
     INPUT_UNAVAILABLE,
     LARGE_RECORD_WAITING,
+    SCHEMA_PENDING,
     UNKNOWN_SCHEMA,
 }

@@ -651,10 +651,10 @@ public final class JobCall<K, V> implements Context {
 
     private KeyState keyState() {
         useContext();
-        if (!isKeyed()) {
-            throw new IllegalStateException(
-                    "stage " + stage.name() + " reads a topic that is not partitioned by key, so"
-                            + " it can keep no state; emit to an internal topic, and keep the state in the next stage");
+        if (!stage.admitsState()) {
+            throw new IllegalStateException("stage " + stage.name()
+                    + " reads a topic that is not partitioned by key, or has schema ids in its keys, so"
+                    + " it can keep no state; emit to an internal topic, and keep the state in the next stage");
         }
         return access;
     }

@@ -79,6 +79,7 @@ public final class InputQueue {
     private static final long UNSEEN = -1;
     private static final long LONGEST_IDLE_READ_NANOS = 600_000_000;
     private static final long HELD_RETRY_NANOS = 1_000_000_000;
+    private static final long BRIEFLY_HELD_RETRY_NANOS = 20_000_000;
 
     /** A record's time may take a call of the job's function, so a batch is given this long. The rest of it is read again. */
     private static final long MOST_NANOS_PER_BATCH = 100_000_000;
@@ -593,7 +594,7 @@ public final class InputQueue {
             }
             if (after == WatermarkRule.HOLD) {
                 untilOffset = offset;
-                retryAtNanos = batch.readNanos() + HELD_RETRY_NANOS;
+                retryAtNanos = batch.readNanos() + (clock.holdsBriefly() ? BRIEFLY_HELD_RETRY_NANOS : HELD_RETRY_NANOS);
                 break;
             }
             Watermark before = from.source().leads().isEmpty()

@@ -73,6 +73,7 @@ public final class RangeProcessor {
     private final LoadMeter load;
     private final Blockage blockage;
     private final Verdicts verdicts;
+    private final OutputSchemas outputSchemas;
     private final ChangedCells changes;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
@@ -121,6 +122,7 @@ public final class RangeProcessor {
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.verdicts = new Verdicts(workshop, partition);
+        this.outputSchemas = new OutputSchemas(call.stage());
         this.blockage = new Blockage(workshop.facilities(), start);
         workshop.skips().onInherited(start.skippedTimers());
     }
@@ -140,7 +142,7 @@ public final class RangeProcessor {
 
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
-        if (input.isBlocked() || awaitsTables()) {
+        if (outputSchemas.areAwaited() || input.isBlocked() || awaitsTables()) {
             return false;
         }
         if (!input.isEmpty()) {
@@ -330,6 +332,7 @@ public final class RangeProcessor {
                 state.lineage().bytes(),
                 state.bytesLeft(),
                 blockage.problem()
+                        .or(outputSchemas::problem)
                         .or(input::problem)
                         .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
                         .or(() -> looping.map(LoopingCall::problem))
@@ -345,7 +348,7 @@ public final class RangeProcessor {
     }
 
     public Optional<Wait> waitsFor() {
-        if (blockage.isBlocked()) {
+        if (blockage.isBlocked() || outputSchemas.problem().isPresent()) {
             return Optional.of(Wait.CALL);
         }
         if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
@@ -500,11 +503,12 @@ public final class RangeProcessor {
     }
 
     private boolean onUnknownSchema(UnknownSchemaException unknown, Records records, int index) {
-        if (verdicts.rejectsUnknown(records, index)) {
+        if (!unknown.isPending() && verdicts.rejectsUnknown(records, index)) {
             return reject(records, index, Verdicts.REASON);
         }
         window.onBlocked();
-        blockage.block(siteOfHead(), verdicts.unknownSchema(unknown, records, index), null);
+        // With no problem, it is tried again at the next tick.
+        verdicts.problemOf(unknown, records, index).ifPresent(problem -> blockage.block(siteOfHead(), problem, null));
         return false;
     }
 

@@ -426,8 +426,14 @@ public final class RangeTask implements Participant {
             @Override
             public boolean isPaused(Records records, int index) {
                 schemas.onNextRecord();
-                return (!skips.isEmpty() && skips.pausesTime(siteOf(records, index)))
+                return schemas.awaitsOutputSchemas()
+                        || (!skips.isEmpty() && skips.pausesTime(siteOf(records, index)))
                         || (!isSkipped(records, index) && schemas.awaitsVerdict(records, index));
+            }
+
+            @Override
+            public boolean waitsBriefly() {
+                return schemas.waitsBriefly();
             }
 
             @Override

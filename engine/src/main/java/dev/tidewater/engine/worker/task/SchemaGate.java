@@ -25,8 +25,10 @@ final class SchemaGate {
     private final Stage<?, ?> stage;
     private final RunningCall running;
     private final int partition;
+    private final OutputSchemas outputSchemas;
 
     private Optional<Problem> problem = Optional.empty();
+    private boolean awaitsCodec;
 
     /** The standing verdicts that cover the record before which it waits, although this build can read that. */
     private List<Long> outgrown = List.of();
@@ -37,15 +39,29 @@ final class SchemaGate {
         this.stage = workshop.stages().of(partition).stage();
         this.running = workshop.running();
         this.partition = partition;
+        this.outputSchemas = new OutputSchemas(stage);
     }
 
     /** Forgets why it last waited. */
     void onNextRecord() {
         problem = Optional.empty();
         outgrown = List.of();
+        awaitsCodec = false;
     }
 
-    /** Whether the range must wait before a record until a verdict has begun or ended. */
+    /** Whether the range must wait before any record, since reading its time may take a dry call. */
+    boolean awaitsOutputSchemas() {
+        awaitsCodec = outputSchemas.areAwaited();
+        problem = outputSchemas.problem();
+        return awaitsCodec;
+    }
+
+    /** Whether it waits only for a codec's first answer. */
+    boolean waitsBriefly() {
+        return awaitsCodec && problem.isEmpty();
+    }
+
+    /** Whether the range must wait before a record until a verdict has begun or ended, or until it knows whether one should end. */
     boolean awaitsVerdict(Records records, int index) {
         if (verdicts.all().isEmpty()) {
             return false;
@@ -57,7 +73,7 @@ final class SchemaGate {
         if (verdicts.isUndecided(records, index) || !outgrown.isEmpty()) {
             problem = Optional.of(verdicts.verdictPending(records.offsets()[index]));
         }
-        return problem.isPresent();
+        return problem.isPresent() || awaitsCodec;
     }
 
     boolean withholdsTime(Records records, int index) {
@@ -70,7 +86,7 @@ final class SchemaGate {
             try {
                 return times.of(records, index);
             } catch (UnknownSchemaException unknown) {
-                problem = Optional.of(verdicts.unknownSchema(unknown, records, index));
+                awaitCodec(unknown, records, index);
                 return Timestamps.NOT_YET;
             }
         };
@@ -87,21 +103,32 @@ final class SchemaGate {
                         epoch, verdict.id(), verdict.lifted(), readOffset, outgrown.contains(verdict.id())));
     }
 
+    private void awaitCodec(UnknownSchemaException unknown, Records records, int index) {
+        awaitsCodec = true;
+        problem = verdicts.problemOf(unknown, records, index);
+    }
+
     /** Codecs are the job's code and may hang, so this is watched as the reading of a time is. */
     private boolean canRead(Records records, int index) {
-        Timestamps trial = (batch, i) -> decodes(stage.keyCodec(), batch, batch.keyStarts()[i], batch.keyLengths()[i])
-                        && decodes(stage.valueCodec(), batch, batch.valueStarts()[i], batch.valueLengths()[i])
+        Timestamps trial = (batch, i) -> decodes(
+                                stage.keyCodec(), batch, i, batch.keyStarts()[i], batch.keyLengths()[i])
+                        && decodes(stage.valueCodec(), batch, i, batch.valueStarts()[i], batch.valueLengths()[i])
                 ? 0
                 : WatermarkRule.NONE;
         return running.timeOf(trial, partition, records, index) != WatermarkRule.NONE;
     }
 
-    private static boolean decodes(Codec<?> codec, Records records, int start, int length) {
+    private boolean decodes(Codec<?> codec, Records records, int index, int start, int length) {
         try {
             if (length >= 0) {
                 var _ = codec.decodeInput(records.data(), start, length);
             }
             return true;
+        } catch (UnknownSchemaException unknown) {
+            if (unknown.isPending()) {
+                awaitCodec(unknown, records, index);
+            }
+            return false;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return false;

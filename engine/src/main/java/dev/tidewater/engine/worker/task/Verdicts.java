@@ -12,6 +12,7 @@ import dev.tidewater.engine.storage.schema.SchemaSelector;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What the {@link SchemaVerdict}s that a term has heard of mean for the records of one partition. */
@@ -58,8 +59,17 @@ final class Verdicts {
         return picking(records, index).filter(verdict -> verdict.covers(partition.index(), records.offsets()[index]));
     }
 
-    Problem unknownSchema(UnknownSchemaException unknown, Records records, int index) {
+    /** Empty while the codec only waits for its first answer. */
+    Optional<Problem> problemOf(UnknownSchemaException unknown, Records records, int index) {
         CallSite site = siteOf(records.offsets()[index]);
+        return unknown.isPending()
+                ? unknown.reason()
+                        .map(why -> InputProblem.SCHEMA_PENDING.of(
+                                partition, "waiting at " + site + " for a schema: " + why))
+                : Optional.of(unknownSchema(unknown, site, records, index));
+    }
+
+    private Problem unknownSchema(UnknownSchemaException unknown, CallSite site, Records records, int index) {
         String id = SchemaSelector.idOf(unknown.header());
         // No verdict picks a record whose schema is named further in.
         String remedy = Stream.of(false, true)
@@ -71,11 +81,12 @@ final class Verdicts {
                 .orElse(site.skipCommand() + " --force");
         List<String> known =
                 unknown.knownHeaders().stream().map(SchemaSelector::idOf).toList();
+        String why = unknown.reason().orElse("The job reads only " + known + ". Upgrade it with that id");
         return InputProblem.UNKNOWN_SCHEMA
                 .of(
                         partition,
-                        "waiting at %s, which has the schema id %s. The job reads only %s. Upgrade it with that id. To go on without such records: %s"
-                                .formatted(site, id, known, remedy))
+                        "waiting at %s, which has the schema id %s. %s. To go on without such records: %s"
+                                .formatted(site, id, why, remedy))
                 .withRemedy(remedy);
     }
 

@@ -1,0 +1,21 @@
+package dev.tidewater.api;
+
+/**
+ * A codec whose records name a schema that another system keeps, such as a schema registry. No method may wait for that system. Until
+ * it has answered, they throw an {@link UnknownSchemaException} that is {@linkplain UnknownSchemaException#isPending pending}.
+ *
+ * <p>Only {@link #decodeInput} and {@link #encodeOutput} deal in such records. {@link #encode} and {@link #decode} have a form of
+ * their own, so that state and internal topics can be read without that system.
+ */
+public interface RemoteSchemaCodec<T> extends Codec<T> {
+    /** The codec that writes the keys or the values of this topic. Each call must return an equal codec. */
+    RemoteSchemaCodec<T> forOutput(String topic, boolean isKey);
+
+    /**
+     * Returns once {@link #encodeOutput} has all that it needs, and always does so from then on. A stage runs none of the job's
+     * functions until then.
+     *
+     * @throws UnknownSchemaException if it is still waiting
+     */
+    void requireOutputSchema();
+}

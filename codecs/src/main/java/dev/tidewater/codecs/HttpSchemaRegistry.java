@@ -1,0 +1,158 @@
+package dev.tidewater.codecs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+
+/** A registry with the HTTP API of Confluent's. Its threads start with the first question, and end when there are no more. */
+public final class HttpSchemaRegistry extends SchemaRegistry {
+    private static final int NO_SUCH_SUBJECT = 40401;
+    private static final int NO_SUCH_SCHEMA = 40403;
+    private static final int THREADS = 4;
+    private static final int MOST_WAITING = 1024;
+    private static final int DEEPEST_REFERENCE = 64;
+
+    private final RegistryRequests requests;
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            THREADS, THREADS, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(MOST_WAITING), task -> {
+                Thread thread = new Thread(task, "schema-registry");
+                thread.setDaemon(true);
+                return thread;
+            });
+
+    private HttpSchemaRegistry(RegistryRequests requests) {
+        this.requests = requests;
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    static HttpSchemaRegistry of(String urls) {
+        return new HttpSchemaRegistry(RegistryRequests.to(urls));
+    }
+
+    /** Take the password from the environment or a file, since a job's parameters are shown to operators. */
+    public HttpSchemaRegistry withBasicAuth(String user, String password) {
+        String pair = user.strip() + ":" + password.strip();
+        String header = "Basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8));
+        return withHeader("Authorization", () -> header);
+    }
+
+    /** @param token is asked before each request, and may block */
+    public HttpSchemaRegistry withBearerToken(Supplier<String> token) {
+        return withHeader("Authorization", () -> "Bearer " + token.get().strip());
+    }
+
+    /** @param value is asked before each request, and may block */
+    public HttpSchemaRegistry withHeader(String name, Supplier<String> value) {
+        return new HttpSchemaRegistry(requests.withHeader(name, value));
+    }
+
+    /** For a private authority or a client's certificate. Otherwise the JVM's own settings apply. */
+    public HttpSchemaRegistry withTls(SSLContext context) {
+        return new HttpSchemaRegistry(requests.withTls(context.getSocketFactory()));
+    }
+
+    @Override
+    Optional<SchemaText> schemaOf(int id) throws IOException {
+        Optional<JsonNode> found = requests.send("/schemas/ids/" + id, null, Set.of(NO_SUCH_SCHEMA));
+        return found.isEmpty() ? Optional.empty() : Optional.of(schemaIn(found.get(), "", new HashMap<>(), 0));
+    }
+
+    @Override
+    int idOf(String subject, SchemaText schema) throws IOException {
+        return numberIn(register(subject, schema, new HashMap<>()), "id");
+    }
+
+    @Override
+    void execute(Runnable task) {
+        threads.execute(task);
+    }
+
+    @Override
+    long retryNanos() {
+        return TimeUnit.SECONDS.toNanos(1);
+    }
+
+    /** @param fetched by their paths, since many schemas may refer to one */
+    private SchemaText schemaIn(JsonNode answer, String name, Map<String, SchemaText> fetched, int depth)
+            throws IOException {
+        if (!answer.path("schema").isTextual()) {
+            throw new IOException("the registry's answer has no schema");
+        } else if (depth > DEEPEST_REFERENCE) {
+            throw new IOException("the schema's references are more than " + DEEPEST_REFERENCE + " deep");
+        }
+        List<SchemaText> references = new ArrayList<>();
+        String type = answer.path("schemaType").asText(Type.AVRO.name());
+        // Only Avro needs them to read a record.
+        if (type.equals(Type.AVRO.name())) {
+            for (JsonNode reference : answer.path("references")) {
+                String path =
+                        pathOf(reference.path("subject").asText()) + "/versions/" + numberIn(reference, "version");
+                SchemaText referred = fetched.get(path);
+                if (referred == null) {
+                    referred = schemaIn(
+                            requests.send(path, null), reference.path("name").asText(), fetched, depth + 1);
+                    fetched.put(path, referred);
+                }
+                references.add(referred);
+            }
+        }
+        return new SchemaText(type, name, answer.path("schema").asText(), references);
+    }
+
+    /**
+     * It looks first, so that a job whose schemas others register needs only the right to read.
+     *
+     * @param versions of the references so far, each of which has its name for a subject
+     */
+    private JsonNode register(String subject, SchemaText schema, Map<String, Integer> versions) throws IOException {
+        ObjectNode body = JsonNodeFactory.instance.objectNode().put("schema", schema.text());
+        if (!schema.type().equals(Type.AVRO.name())) {
+            body.put("schemaType", schema.type());
+        }
+        if (!schema.references().isEmpty()) {
+            ArrayNode references = body.putArray("references");
+            for (SchemaText reference : schema.references()) {
+                String name = reference.name();
+                if (!versions.containsKey(name)) {
+                    versions.put(name, numberIn(register(name, reference, versions), "version"));
+                }
+                references.addObject().put("name", name).put("subject", name).put("version", versions.get(name));
+            }
+        }
+        Optional<JsonNode> known = requests.send(pathOf(subject), body, Set.of(NO_SUCH_SUBJECT, NO_SUCH_SCHEMA));
+        if (known.isPresent()) {
+            return known.get();
+        }
+        JsonNode added = requests.send(pathOf(subject) + "/versions", body);
+        // That answer has the id alone, and a reference needs its version.
+        return schema.name().isEmpty() ? added : requests.send(pathOf(subject), body);
+    }
+
+    private static int numberIn(JsonNode answer, String field) throws IOException {
+        if (!answer.path(field).isInt()) {
+            throw new IOException("the registry's answer has no " + field);
+        }
+        return answer.path(field).intValue();
+    }
+
+    private static String pathOf(String subject) {
+        return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+    }
+}

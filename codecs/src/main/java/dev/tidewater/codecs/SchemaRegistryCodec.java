@@ -1,0 +1,177 @@
+package dev.tidewater.codecs;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.RemoteSchemaCodec;
+import dev.tidewater.api.UnknownSchemaException;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records as a {@link SchemaRegistry}'s clients write them. It is made by {@link AvroCodec#in}, {@link ProtobufCodec#in} or
+ * {@link JsonCodec#in}. To state, internal topics and upgrades it is that codec, and asks no registry.
+ */
+public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
+    /** Garbage may show a new id in every record. */
+    private static final int MOST_UNANSWERED = 1024;
+
+    private static final int MOST_REASON_CHARS = 1000;
+
+    /** Declarations are compared by their codecs, so each is made once. */
+    private record Variant(Codec<?> stored, @Nullable String subject, boolean isChosen) {}
+
+    private final Codec<T> stored;
+    private final RegistryFormat<T> format;
+    private final SchemaRegistry registry;
+    private final @Nullable String subject;
+    private final boolean isSubjectChosen;
+
+    /** The header of what it writes. Null unless it has a subject. */
+    private final @Nullable RegistryLookup<byte[]> header;
+
+    // A codec shares these with those that are made from it.
+    private final Map<Integer, RegistryLookup<RegistryFormat.Reader<T>>> readers;
+    private final Map<Variant, SchemaRegistryCodec<T>> variants;
+
+    SchemaRegistryCodec(Codec<T> stored, RegistryFormat<T> format, SchemaRegistry registry) {
+        this.stored = stored;
+        this.format = format;
+        this.registry = registry;
+        this.subject = null;
+        this.isSubjectChosen = false;
+        this.header = null;
+        this.readers = new ConcurrentHashMap<>();
+        this.variants = new ConcurrentHashMap<>();
+        variants.put(new Variant(stored, null, false), this);
+    }
+
+    private SchemaRegistryCodec(
+            SchemaRegistryCodec<T> origin, Codec<T> stored, @Nullable String subject, boolean isSubjectChosen) {
+        this.stored = stored;
+        this.format = origin.format;
+        this.registry = origin.registry;
+        this.subject = subject;
+        this.isSubjectChosen = isSubjectChosen;
+        this.header = subject == null
+                ? null
+                : new RegistryLookup<>(
+                        registry, () -> RegistryFraming.headerOf(registry.idOf(subject, format.schema())));
+        this.readers = origin.readers;
+        this.variants = origin.variants;
+    }
+
+    /** Registers its schema under this subject, and not under {@code TOPIC-value} or {@code TOPIC-key}. */
+    public SchemaRegistryCodec<T> withSubject(String name) {
+        if (name.isBlank()) {
+            throw new IllegalArgumentException("a subject needs a name");
+        }
+        return variant(stored, name, true);
+    }
+
+    @Override
+    public SchemaRegistryCodec<T> forOutput(String topic, boolean isKey) {
+        return isSubjectChosen ? this : variant(stored, topic + (isKey ? "-key" : "-value"), false);
+    }
+
+    @Override
+    public Codec<T> forKeys() {
+        return variant(stored.forKeys(), subject, isSubjectChosen);
+    }
+
+    @Override
+    public void requireOutputSchema() {
+        header();
+    }
+
+    @Override
+    public byte[] encodeOutput(T value) {
+        return RegistryFraming.concat(header(), format.write(value, stored));
+    }
+
+    @Override
+    public T decodeInput(byte[] bytes, int offset, int length) {
+        return readerOf(RegistryFraming.idOf(bytes, offset, length))
+                .read(bytes, offset + RegistryFraming.HEADER_BYTES, length - RegistryFraming.HEADER_BYTES);
+    }
+
+    @Override
+    public byte[] encode(T value) {
+        return stored.encode(value);
+    }
+
+    @Override
+    public T decode(byte[] bytes, int offset, int length) {
+        return stored.decode(bytes, offset, length);
+    }
+
+    @Override
+    public String format() {
+        return stored.format();
+    }
+
+    @Override
+    public String keyFormat() {
+        return stored.keyFormat();
+    }
+
+    @Override
+    public Set<String> olderFormats() {
+        return stored.olderFormats();
+    }
+
+    @Override
+    public String describeFields() {
+        return stored.describeFields();
+    }
+
+    @Override
+    public String describeValues() {
+        return stored.describeValues();
+    }
+
+    private SchemaRegistryCodec<T> variant(Codec<T> itsStored, @Nullable String itsSubject, boolean isChosen) {
+        return variants.computeIfAbsent(
+                new Variant(itsStored, itsSubject, isChosen),
+                any -> new SchemaRegistryCodec<>(this, itsStored, itsSubject, isChosen));
+    }
+
+    private byte[] header() {
+        if (header == null) {
+            throw new IllegalStateException(
+                    "a codec that is in(registry) needs a subject to write; give it to an Output as it is, or call withSubject(...)");
+        }
+        return header.get();
+    }
+
+    private RegistryFormat.Reader<T> readerOf(int id) {
+        RegistryLookup<RegistryFormat.Reader<T>> lookup = readers.get(id);
+        if (lookup == null) {
+            if (readers.values().stream().filter(other -> !other.isAnswered()).count() >= MOST_UNANSWERED) {
+                readers.values().removeIf(other -> !other.isAnswered());
+            }
+            lookup = readers.computeIfAbsent(id, any -> new RegistryLookup<>(registry, () -> fetchReader(id)));
+        }
+        return lookup.get();
+    }
+
+    private RegistryFormat.Reader<T> fetchReader(int id) throws IOException {
+        byte[] named = RegistryFraming.headerOf(id);
+        SchemaText written = registry.schemaOf(id)
+                .orElseThrow(() -> new UnknownSchemaException(
+                        named, "The registry has no such id. Check that the sender uses the same registry"));
+        try {
+            if (!written.type().equals(format.type().name())) {
+                throw new IllegalArgumentException("it is " + written.type() + ", and not " + format.type());
+            }
+            return format.readerOf(written);
+        } catch (IllegalArgumentException e) {
+            String why = String.valueOf(e.getMessage());
+            throw new UnknownSchemaException(
+                    named,
+                    "The job cannot read that schema, since %s. Upgrade it to a type that can"
+                            .formatted(why.substring(0, Math.min(why.length(), MOST_REASON_CHARS))));
+        }
+    }
+}

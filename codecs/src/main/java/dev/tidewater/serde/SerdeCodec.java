@@ -1,0 +1,140 @@
+package dev.tidewater.serde;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.UnknownSchemaException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.net.http.HttpTimeoutException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.SerializationException;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serializer;
+
+/**
+ * Any Kafka {@link Serde} as a codec. Needs {@code kafka-clients}. It is called by one thread at a time, and is given no headers.
+ *
+ * <p>Its {@link SerializationException} for some bytes makes a bad record, unless a network or a registry caused it, in which case
+ * the record waits. A serde that does use a network holds up its whole worker meanwhile.
+ */
+public final class SerdeCodec<T> implements Codec<T> {
+    private static final List<Class<? extends Exception>> OUTAGES = List.of(
+            SocketException.class,
+            SocketTimeoutException.class,
+            UnknownHostException.class,
+            HttpTimeoutException.class,
+            SSLException.class,
+            RetriableException.class,
+            AuthenticationException.class,
+            AuthorizationException.class);
+
+    /** What the clients of Confluent's and Apicurio's registries throw for an HTTP error. */
+    private static final String REGISTRY_ERROR = "RestClientException";
+
+    private static final int MOST_CAUSES = 16;
+
+    private final Serializer<T> serializer;
+    private final Deserializer<T> deserializer;
+    private final String topic;
+    private final String format;
+    private final Map<String, T> examples;
+
+    private SerdeCodec(
+            Serializer<T> serializer,
+            Deserializer<T> deserializer,
+            String topic,
+            String format,
+            Map<String, T> examples) {
+        this.serializer = serializer;
+        this.deserializer = deserializer;
+        this.topic = topic;
+        this.format = format;
+        this.examples = examples;
+    }
+
+    /**
+     * @param serde already configured
+     * @param topic is what it is told, also for state
+     */
+    public static <T> SerdeCodec<T> of(Serde<T> serde, String topic) {
+        return new SerdeCodec<>(serde.serializer(), serde.deserializer(), topic, "", Map.of());
+    }
+
+    /** See {@link Codec#format}. */
+    public SerdeCodec<T> withFormat(String name) {
+        return new SerdeCodec<>(serializer, deserializer, topic, name, examples);
+    }
+
+    /** See {@link Codec#examples}. */
+    public SerdeCodec<T> withExamples(Map<String, T> values) {
+        return new SerdeCodec<>(serializer, deserializer, topic, format, Map.copyOf(values));
+    }
+
+    @Override
+    public byte[] encode(T value) {
+        byte[] bytes;
+        try {
+            synchronized (serializer) {
+                bytes = serializer.serialize(topic, value);
+            }
+        } catch (RuntimeException e) {
+            throw outageIn(e).orElse(e);
+        }
+        if (bytes == null) {
+            throw new IllegalArgumentException(serializer.getClass().getName() + " wrote null for a value");
+        }
+        // It may return the value's own array, or a buffer that it uses again.
+        return bytes.clone();
+    }
+
+    @Override
+    public T decode(byte[] bytes, int offset, int length) {
+        T value;
+        try {
+            synchronized (deserializer) {
+                value = deserializer.deserialize(topic, Arrays.copyOfRange(bytes, offset, offset + length));
+            }
+        } catch (RuntimeException e) {
+            throw outageIn(e)
+                    .orElseGet(() -> e instanceof SerializationException ? bad("refused it: " + e.getMessage()) : e);
+        }
+        if (value == null) {
+            throw bad("read it as null");
+        }
+        return value;
+    }
+
+    @Override
+    public String format() {
+        return format;
+    }
+
+    @Override
+    public Map<String, T> examples() {
+        return examples;
+    }
+
+    private RuntimeException bad(String what) {
+        return new BadRecordException(deserializer.getClass().getSimpleName() + " " + what);
+    }
+
+    private static Optional<RuntimeException> outageIn(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .limit(MOST_CAUSES)
+                .filter(cause -> OUTAGES.stream().anyMatch(type -> type.isInstance(cause))
+                        || cause.getClass().getSimpleName().equals(REGISTRY_ERROR))
+                .findFirst()
+                .map(cause -> UnknownSchemaException.pending("the serde failed with " + cause));
+    }
+}
