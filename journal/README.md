@@ -52,6 +52,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Dry calls are put off until the watermark is used](decisions/lazy-dry-calls.md)
 - [Another client's partitioner is found and named](decisions/partitioners.md)
 - [Verdicts on unknown schemas](decisions/schema-verdicts.md)
+- [Asking a schema registry](decisions/schema-registries.md)
 - [Headers, offsets and tombstones](decisions/whole-records.md)
 
 ## Speed

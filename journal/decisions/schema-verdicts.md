@@ -13,7 +13,7 @@ Only the last was built. The others were judged by reasoning or in `verify/model
 
 | option | result |
 | --- | --- |
-| Ask the registry | It adds a service to every decode, and an outage of the registry raises the same question. A job's own codec can still do so, and throw `UnknownSchemaException` meanwhile. |
+| Ask the registry | It adds a service to every decode, and an outage of the registry raises the same question. [A codec can now do so](schema-registries.md), on top of this wait. |
 | Wait, and use `skip-record --force` | One command for each record, and ranges may differ on the record's time. |
 | A list of rejected ids that takes effect at once | The model breaks `rangesAgree` without `waitWhileRejecting` or `boundAtFurthest`: a newer build has already gone by the record's time. |
 | A verdict that applies only where the codec fails | Right without event time, and used there. With it, the model breaks `rangesAgree` without `verdictBeatsCodec`. |

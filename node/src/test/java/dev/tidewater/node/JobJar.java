@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.JobProvider;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.jar.JarEntry;
@@ -13,6 +14,12 @@ import java.util.stream.Stream;
 /** Packs a job that is among the tests' classes as a user would. */
 final class JobJar {
     private JobJar() {}
+
+    /** The library's own jar. */
+    static Path holding(Class<?> library) throws URISyntaxException {
+        return Path.of(
+                library.getProtectionDomain().getCodeSource().getLocation().toURI());
+    }
 
     static Path write(Path jar, Class<? extends JobProvider> job, Class<?>... libraries) throws IOException {
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
