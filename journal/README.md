@@ -22,7 +22,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What a failover asks of the outputs](decisions/failover-cost.md)
 
 ## State
-- [State in memory](decisions/state-in-memory.md)
+- [State in memory](decisions/state-in-memory.md) and [flat keys](decisions/flat-keys.md)
 - [Run files](decisions/run-files.md), and [runs or RocksDB](decisions/runs-or-rocksdb.md)
 - [Calls that wait](decisions/calls-that-wait.md), and [reading ahead](decisions/working-set.md). They replace [rehearsed calls](decisions/misses.md) and [read-ahead in the job](decisions/quarter-hour.md)
 - [Deleting a range of entries](decisions/range-deletions.md)
@@ -47,6 +47,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
+- [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
 - [A join that is behind goes by its sources' timestamps](decisions/joins-that-are-behind.md)
 - [Rows that are not in time order](decisions/late-rows.md)
 - [Dry calls are put off until the watermark is used](decisions/lazy-dry-calls.md)

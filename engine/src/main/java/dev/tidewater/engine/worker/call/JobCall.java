@@ -38,6 +38,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -203,7 +204,7 @@ public final class JobCall<K, V> implements Context {
         leastNowMillis = due.timer().domain() == Timer.Domain.PROCESSING_TIME ? nowMillis : Long.MIN_VALUE;
         key = ofKey;
         timer = due.timer();
-        watermark = Watermark.of(atWatermark);
+        watermark = Watermark.of(ProposedWatermark.orNone(atWatermark));
         keyIsHot = false;
         return parking.start(code);
     }
@@ -511,7 +512,8 @@ public final class JobCall<K, V> implements Context {
     private boolean callFunction(Records batch) throws Exception {
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
-        if (stage.lateTopic() != null && watermark.hasReached(timestampMillis)) {
+        EventTime<V> time = stage.eventTime();
+        if (time != null && time.lateTopic() != null && watermark.hasReached(time.tooLateFrom(timestampMillis))) {
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
                     // The last function may have changed them.

@@ -28,6 +28,13 @@ import org.junit.jupiter.api.Test;
 /** Holds a range's lazy watermark to the eager rule, which runs the function on every record in turn. */
 class LazyWatermarkTest {
     private static final long NONE = WatermarkRule.NONE;
+
+    /** Is added to what a first record proposes. */
+    private static final long PROPOSED = NONE + (1L << 60);
+
+    private static final long PROPOSED_AGAIN = NONE + (1L << 61);
+    private static final long RECORDS_SPAN = 1L << 50;
+
     private static final Range RANGE = new Range(0, new Slice(0, 1));
     private static final int RECORDS = 400;
 
@@ -173,8 +180,19 @@ class LazyWatermarkTest {
             long next = log.get(i).accepted()
                     ? log.get(i).millis() - time.lateness().toMillis() - 1
                     : NONE;
-            if (time.maxStep() != null && before[i] != NONE) {
-                next = Math.min(next, before[i] + time.maxStep().toMillis());
+            if (time.maxStep() != null && next != NONE) {
+                long step = time.maxStep().toMillis();
+                if (before[i] == NONE) {
+                    next += PROPOSED;
+                } else if (before[i] < PROPOSED + RECORDS_SPAN) {
+                    long first = before[i] - PROPOSED;
+                    next = Math.max(first, next) + (Math.abs(first - next) > step ? PROPOSED_AGAIN : 0);
+                } else if (before[i] < PROPOSED_AGAIN + RECORDS_SPAN) {
+                    long later = before[i] - PROPOSED_AGAIN;
+                    next = Math.min(Math.max(later, next), Math.min(later, next) + step);
+                } else {
+                    next = Math.min(next, before[i] + step);
+                }
             }
             before[i + 1] = Math.max(before[i], next);
         }
