@@ -23,8 +23,7 @@ public final class RegistrySums implements JobProvider {
 
     @Override
     public Job job(Parameters parameters) {
-        SchemaRegistryCodec<Usage> codec =
-                JsonCodec.of(Usage.class).in(SchemaRegistry.at(parameters.text("registry")));
+        SchemaRegistryCodec<Usage> codec = JsonCodec.of(Usage.class).in(SchemaRegistry.at(parameters.text("registry")));
         ValueSpec<Usage> total = new ValueSpec<>("total", codec);
         Output<String, Usage> sums = Output.appends("sums", Codecs.STRING, codec);
         return Job.reading("usage", Codecs.STRING, codec)
