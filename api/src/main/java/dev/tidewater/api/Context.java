@@ -30,6 +30,26 @@ public interface Context extends KeyState {
 
     Timers timers();
 
+    /** Adds one to a counter, if this call takes effect. */
+    default void count(Counter counter) {
+        count(counter, 1);
+    }
+
+    /**
+     * Adds to a counter, if this call takes effect. An amount of 0 makes the counter appear.
+     *
+     * @throws IllegalArgumentException if the amount is negative
+     */
+    default void count(Counter counter, long amount) {
+        if (amount < 0) {
+            throw new IllegalArgumentException(
+                    "counter " + counter.name() + " cannot fall by " + -amount + "; use a Gauge");
+        }
+    }
+
+    /** Sets a gauge, if this call takes effect. */
+    default void set(Gauge gauge, double value) {}
+
     /** How many bytes this call has written and emitted. It may make 8 MB, so a function with more to do can set a timer for the rest. */
     default long bytesSoFar() {
         return 0;

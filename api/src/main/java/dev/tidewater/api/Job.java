@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.spi.StoredExpiry;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,26 @@ public record Job(List<Stage<?, ?>> stages) {
     /** This job's stages followed by another's. */
     public Job then(Job next) {
         return new Job(Stream.concat(stages.stream(), next.stages.stream()).toList());
+    }
+
+    /** This job with more resources. Each worker opens them in this order, and closes them in the opposite one. */
+    public Job using(Resource... more) {
+        // They travel with a stage, so that they last through then(...) and every other copy of the job.
+        Stage<?, ?> last = stages.get(stages.size() - 1);
+        List<Stage<?, ?>> changed = new ArrayList<>(stages);
+        changed.set(
+                stages.size() - 1,
+                last.withResources(Stream.concat(last.resources().stream(), List.of(more).stream())
+                        .toList()));
+        return new Job(changed);
+    }
+
+    /** Each once. */
+    public List<Resource> resources() {
+        return stages.stream()
+                .flatMap(stage -> stage.resources().stream())
+                .distinct()
+                .toList();
     }
 
     /** The outputs of all stages, each once. */

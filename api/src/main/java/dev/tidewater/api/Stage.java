@@ -153,6 +153,14 @@ public final class Stage<K, V> {
                 .anyMatch(output -> output.isInternal() && output.topic().equals(internalTopic));
     }
 
+    List<Resource> resources() {
+        return parts.resources;
+    }
+
+    Stage<K, V> withResources(List<Resource> resources) {
+        return changed(copy -> copy.resources = resources);
+    }
+
     /** A copy that answers reads with another view. */
     public Stage<K, V> withView(View<K> view) {
         return changed(copy -> copy.view = view);

@@ -45,6 +45,8 @@ final class StageParts<K, V> implements Cloneable {
     @Nullable
     String deadLetterTopic;
 
+    List<Resource> resources = List.of();
+
     OnFailure onFailure = OnFailure.HOLD;
     boolean warmsUp = true;
 

@@ -108,9 +108,11 @@ final class GuardedKafka implements AutoCloseable {
             List<String> words = List.of(line.split(" +"));
             if (!line.startsWith("#")) {
                 PatternType kind = words.getFirst().equals("prefixed") ? PatternType.PREFIXED : PatternType.LITERAL;
-                ResourceType type = words.getFirst().equals("transactional-id")
-                        ? ResourceType.TRANSACTIONAL_ID
-                        : ResourceType.TOPIC;
+                ResourceType type = switch (words.getFirst()) {
+                    case "transactional-id" -> ResourceType.TRANSACTIONAL_ID;
+                    case "group" -> ResourceType.GROUP;
+                    default -> ResourceType.TOPIC;
+                };
                 for (String word : words.subList(2, words.size())) {
                     AclOperation operation = AclOperation.fromString(word.replaceAll("(?<=.)(?=[A-Z])", "_"));
                     rights.add(new AclBinding(

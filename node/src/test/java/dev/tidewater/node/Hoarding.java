@@ -1,10 +1,12 @@
 package dev.tidewater.node;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Counter;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Parameters;
+import dev.tidewater.api.Resource;
 import dev.tidewater.api.ValueSpec;
 import java.util.Arrays;
 import java.util.Random;
@@ -13,6 +15,7 @@ import java.util.Random;
 public final class Hoarding implements JobProvider {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
     private static final ValueSpec<byte[]> HOARD = new ValueSpec<>("hoard", Codecs.BYTES);
+    private static final Counter HOARDS = Counter.of("hoards", "Hoards that were written.");
     private static final Output<String, String> COUNTS = Output.appends("counts", Codecs.STRING, Codecs.STRING);
 
     @Override
@@ -22,6 +25,17 @@ public final class Hoarding implements JobProvider {
 
     @Override
     public Job job(Parameters parameters) {
+        Resource notes = new Resource() {
+            @Override
+            public void open() {
+                System.out.println("The hoard is open");
+            }
+
+            @Override
+            public void close() {
+                System.out.println("The hoard is closed");
+            }
+        };
         return Job.reading("events", Codecs.STRING, Codecs.STRING)
                 .writing(COUNTS)
                 .process((key, _, context) -> {
@@ -30,7 +44,9 @@ public final class Hoarding implements JobProvider {
                     context.state(COUNT).set(count + 1);
                     context.state(HOARD).set(hoardOf(count + 1));
                     context.emit(COUNTS, key, isIntact ? Long.toString(count + 1) : "damaged");
-                });
+                    context.count(HOARDS);
+                })
+                .using(notes);
     }
 
     private static byte[] hoardOf(long count) {

@@ -9,6 +9,8 @@ import dev.tidewater.node.document.CheckResult;
 import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,8 +19,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -88,7 +92,7 @@ class HostedKafkaIT {
 
     @Test
     @Order(2)
-    void commitsOfSeveralMessagesSurviveARescaleAndAKill() throws Exception {
+    void largeCommitsOffsetsCountersAndResourcesAreRightThroughARescaleAndAKill() throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             String started = onKafka(
                             "up", "--topic-prefix=billing.", "--workers=1", "--spares=1", "--dir", cluster.directory())
@@ -102,6 +106,9 @@ class HostedKafkaIT {
             assertThat(kafka.stock().read("billing.hoarding.journal"))
                     .anyMatch(record -> JournalRecord.FORMAT.decode(record.value()) instanceof JournalRecord.Part);
 
+            awaitGroupOffsets();
+            await().atMost(Run.PATIENCE).until(() -> countHoards(cluster), count -> count == KEYS.size());
+
             sendToEveryKey();
             cluster.run("rescale", 2, "--wait").succeeds();
             sendToEveryKey();
@@ -114,6 +121,8 @@ class HostedKafkaIT {
             sendToEveryKey();
             awaitEveryCount();
 
+            awaitGroupOffsets();
+            assertThat(countHoards(cluster)).isBetween((double) KEYS.size(), (double) (rounds - 1) * KEYS.size());
             int tokens = kafka.tokensGiven.get();
             Run check = onKafka(
                     "check",
@@ -122,6 +131,16 @@ class HostedKafkaIT {
                     cluster.directory().resolve("store"));
             assertThat(check.succeeds()).contains("Nothing was found").doesNotContain("will set");
             assertThat(kafka.tokensGiven.get()).isGreaterThan(tokens);
+
+            cluster.run("down").succeeds();
+            assertThat(Files.readString(cluster.directory().resolve("logs/w1.log")))
+                    .containsOnlyOnce("The hoard is open")
+                    .doesNotContain("closed");
+            assertThat(Files.readString(cluster.directory().resolve("logs/w2.log")))
+                    .containsOnlyOnce("The hoard is open")
+                    .containsOnlyOnce("The hoard is closed");
+            assertThat(Files.readString(cluster.directory().resolve("logs/c1.log")))
+                    .doesNotContain("The hoard");
         }
     }
 
@@ -132,6 +151,38 @@ class HostedKafkaIT {
                 var _ = producer.send(new ProducerRecord<>("events", key.getBytes(UTF_8), new byte[1]));
             });
         }
+    }
+
+    /** As a lag exporter asks. */
+    private void awaitGroupOffsets() {
+        try (Admin admin = kafka.stock().admin()) {
+            await().atMost(Run.PATIENCE).untilAsserted(() -> {
+                var offsets = admin.listConsumerGroupOffsets("billing.hoarding")
+                        .partitionsToOffsetAndMetadata()
+                        .get();
+                assertThat(offsets.keySet())
+                        .extracting(TopicPartition::topic)
+                        .containsExactly("events", "events", "events", "events");
+                assertThat(offsets.values().stream()
+                                .mapToLong(OffsetAndMetadata::offset)
+                                .sum())
+                        .isEqualTo((long) rounds * KEYS.size());
+            });
+        }
+    }
+
+    private static double countHoards(TestCluster cluster) throws IOException {
+        double sum = 0;
+        for (Status.Worker worker : cluster.status().workers()) {
+            try (InputStream in = URI.create(worker.http() + "/metrics").toURL().openStream()) {
+                sum += new String(in.readAllBytes(), UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith("tidewater_user_hoards_total "))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                        .sum();
+            }
+        }
+        return sum;
     }
 
     private void awaitEveryCount() {

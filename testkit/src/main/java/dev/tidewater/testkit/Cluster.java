@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
@@ -25,10 +26,13 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.worker.OpenResources;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -77,7 +81,7 @@ final class Cluster {
         Optional<Origin> layOut(MemoryStore store, MemoryLog log);
     }
 
-    private record Node(String id, Address address, Lifetime lifetime) {}
+    private record Node(String id, Address address, Lifetime lifetime, Worker engine, OpenResources resources) {}
 
     private final Supplier<Job> jobs;
     private final LongSupplier timerCalls;
@@ -89,6 +93,8 @@ final class Cluster {
     private final Client client;
     private final List<String> abandoned = new ArrayList<>();
     private final List<String> sameFields;
+    private final Map<String, Node> running = new LinkedHashMap<>();
+    private final MetricChanges metricsOfEnded = new MetricChanges();
     private Node worker;
     private int workersStarted;
     private @Nullable Throwable thrown;
@@ -189,13 +195,16 @@ final class Cluster {
     private Node startWorker() {
         String id = "w" + ++workersStarted;
         Address address = new Address(id + ":1");
-        Node node = new Node(id, address, new Lifetime(portsAt(address)));
+        Lifetime lifetime = new Lifetime(portsAt(address));
         WorkerInfo info = new WorkerInfo(id, address, "", 0, "");
         Job job = jobs.get();
-        Worker.start(node.lifetime().ports(), SETTINGS, TOPICS.job(), job, info, CONTROLLERS, () -> end(node))
-                .introduce(Code.of(job, "", abandoned).withSameFields(sameFields), why -> {
-                    throw new AssertionError("the job refuses this version of its code: " + why);
-                });
+        OpenResources resources = open(job);
+        Worker engine = Worker.start(lifetime.ports(), SETTINGS, TOPICS.job(), job, info, CONTROLLERS, () -> stop(id));
+        Node node = new Node(id, address, lifetime, engine, resources);
+        running.put(id, node);
+        engine.introduce(Code.of(job, "", abandoned).withSameFields(sameFields), why -> {
+            throw new AssertionError("the job refuses this version of its code: " + why);
+        });
         await(
                 id + " to join",
                 status -> status.workers().stream()
@@ -203,7 +212,46 @@ final class Cluster {
         return node;
     }
 
+    private static OpenResources open(Job job) {
+        try {
+            return OpenResources.of(job);
+        } catch (Exception e) {
+            throw Cluster.<RuntimeException>unchecked(e);
+        }
+    }
+
+    /** As a worker exits in order. */
+    private void stop(String id) {
+        Node node = running.get(id);
+        if (node != null) {
+            end(node);
+            node.resources().close(failure -> thrown = failure);
+        }
+    }
+
+    /** Stops every worker, and throws what a resource's {@code close} threw. */
+    void stop() {
+        Throwable earlier = thrown;
+        thrown = null;
+        List.copyOf(running.keySet()).forEach(this::stop);
+        Throwable fromClose = thrown;
+        thrown = earlier != null ? earlier : new IllegalStateException("the job has been stopped");
+        if (fromClose != null) {
+            throw Cluster.<RuntimeException>unchecked(fromClose);
+        }
+    }
+
+    /** Of all the workers that the job has had. */
+    MetricChanges metrics() {
+        MetricChanges all = metricsOfEnded.copy();
+        running.values().forEach(node -> all.add(node.engine().jobMetrics()));
+        return all;
+    }
+
     private void end(Node node) {
+        if (running.remove(node.id()) != null) {
+            metricsOfEnded.add(node.engine().jobMetrics());
+        }
         node.lifetime().end();
         network.leave(node.address());
     }

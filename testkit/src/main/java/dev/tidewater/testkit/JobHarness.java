@@ -1,6 +1,8 @@
 package dev.tidewater.testkit;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Counter;
+import dev.tidewater.api.Gauge;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
@@ -23,13 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A job on the real engine, with Kafka, the store and the network in memory. Everything runs on the calling thread and
- * only during a call, so a test never waits, gives the same result each time, and has nothing to close.
+ * only during a call, so a test never waits, and gives the same result each time. It needs to {@link #stop} only a job that has resources.
  *
  * <p>If the job throws what would hold a range in production, the call that led to it throws that same exception, and so
  * does every later one that runs the job.
@@ -169,6 +172,22 @@ public final class JobHarness {
     /** What the stage's view answers to a read of a key. */
     public Optional<String> view(String stage, Object key) {
         return read(stage, key).map(json -> new String(json, StandardCharsets.UTF_8));
+    }
+
+    /** What the job's committed calls have added to a counter, on all the workers that it has had. */
+    public long count(Counter counter) {
+        return cluster.metrics().values().getOrDefault(counter, 0L).longValue();
+    }
+
+    /** What the job's latest committed call to set a gauge has set it to. */
+    public OptionalDouble gauge(Gauge gauge) {
+        Number value = cluster.metrics().values().get(gauge);
+        return value == null ? OptionalDouble.empty() : OptionalDouble.of(value.doubleValue());
+    }
+
+    /** Has the job's worker exit in order, which closes its {@linkplain Job#using resources}. The job cannot be run afterwards. */
+    public void stop() {
+        cluster.stop();
     }
 
     void send(String topic, OutputRecords.Entry record, long timestampMillis) {

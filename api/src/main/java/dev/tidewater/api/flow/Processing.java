@@ -1,6 +1,8 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.Counter;
+import dev.tidewater.api.Gauge;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
@@ -157,6 +159,16 @@ final class Processing<K, V, R> implements Operator<K, V> {
         @Override
         public long timestampMillis() {
             return plain.timestampMillis();
+        }
+
+        @Override
+        public void count(Counter counter, long amount) {
+            plain.count(counter, amount);
+        }
+
+        @Override
+        public void set(Gauge gauge, double value) {
+            plain.set(gauge, value);
         }
 
         @Override

@@ -1,6 +1,8 @@
 package dev.tidewater.api.spi;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.Counter;
+import dev.tidewater.api.Gauge;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.KeyedFunction;
@@ -235,6 +237,16 @@ public final class Expiry {
         @Override
         public long timestampMillis() {
             return plain.timestampMillis();
+        }
+
+        @Override
+        public void count(Counter counter, long amount) {
+            plain.count(counter, amount);
+        }
+
+        @Override
+        public void set(Gauge gauge, double value) {
+            plain.set(gauge, value);
         }
 
         @Override

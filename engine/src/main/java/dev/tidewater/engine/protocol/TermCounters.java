@@ -18,6 +18,12 @@ public final class TermCounters {
     public long movedBytes;
     public long twinReads;
 
+    /** The job's own metrics, as the calls of the next commit have changed them. */
+    public final MetricChanges draftMetrics = new MetricChanges();
+
+    /** The same for all commits that count. */
+    public final MetricChanges committedMetrics = new MetricChanges();
+
     private final Map<String, Long> lateByStage = new TreeMap<>();
 
     public void countLate(String stage) {

@@ -45,6 +45,11 @@ public record Topics(String prefix, String job) {
         return prefix + job + ".journal";
     }
 
+    /** Where its offsets are shown, unless the operator names another group. */
+    public String consumerGroup() {
+        return prefix + job;
+    }
+
     public String inputOf(Stage<?, ?> stage) {
         return stage.isInternal() ? internal(stage.input()) : stage.input();
     }

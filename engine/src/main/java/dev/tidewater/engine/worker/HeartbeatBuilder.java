@@ -94,7 +94,8 @@ final class HeartbeatBuilder {
                 report(Optional.empty(), List.of(), Optional.empty()),
                 behindMillis(),
                 sampler.latency(),
-                sampler.commitLatency());
+                sampler.commitLatency(),
+                facilities.tally().committedMetrics.copy());
     }
 
     private long waitNanos() {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.OwnJob;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.RpcEndpoint;
@@ -55,6 +56,7 @@ public final class Worker {
     private final RpcEndpoint exchange;
     private final Client client;
     private volatile @Nullable WorkerTerm current;
+    private MetricChanges lastJobMetrics = new MetricChanges();
     private boolean everAdmitted;
     private Runnable onGranted = () -> {};
     private Consumer<String> onRefused = _ -> {};
@@ -150,6 +152,11 @@ public final class Worker {
     /** Empty between terms. */
     public Optional<TermFigures> figures() {
         return Optional.ofNullable(current).map(WorkerTerm::figures);
+    }
+
+    /** The job's own metrics, by the commits of its present term, or else of its last. */
+    public MetricChanges jobMetrics() {
+        return Optional.ofNullable(current).map(WorkerTerm::jobMetrics).orElse(lastJobMetrics);
     }
 
     /** The record or timer that the job's code is running for. Any thread may ask; see {@link RunningCall}. */
@@ -249,6 +256,7 @@ public final class Worker {
     }
 
     private void onTermEnded(Term term, WorkerTerm.Ending ending) {
+        lastJobMetrics = jobMetrics();
         current = null;
         if (farewell != null) {
             exchange.handleWith(new RpcEndpoint.Handler() {});

@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Parts;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
@@ -309,6 +310,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));
             case Request.OfController _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
         }
+    }
+
+    MetricChanges jobMetrics() {
+        return facilities.tally().committedMetrics.copy();
     }
 
     TermFigures figures() {

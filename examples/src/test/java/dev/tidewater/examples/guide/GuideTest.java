@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,20 @@ class GuideTest {
 
         assertThat(snippets).isNotEmpty();
         assertThat(snippets).filteredOn(snippet -> sources.indexOf(snippet) < 0).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disruption.class)
+    void chargesByAPriceListThatEachWorkerOpens(Disruption disruption, @TempDir Path directory) throws IOException {
+        Path prices = Files.writeString(directory.resolve("prices"), "30\n");
+        JobHarness job = JobHarness.start(() -> Priced.job(prices), disruption);
+        job.input("usage", Codecs.STRING, Codecs.LONG).send("m1", 2L).send("m1", 3L);
+
+        assertThat(job.take(Priced.CHARGES))
+                .extracting(charge -> charge.getValue())
+                .containsExactly(60L, 90L);
+        assertThat(job.count(Priced.CHARGED)).isEqualTo(150);
+        assertThat(job.gauge(Priced.PRICE)).hasValue(30);
     }
 
     @ParameterizedTest

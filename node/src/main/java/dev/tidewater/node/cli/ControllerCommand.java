@@ -3,6 +3,7 @@ package dev.tidewater.node.cli;
 import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.node.host.Node;
+import dev.tidewater.node.host.NodeConfig;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.util.Optional;
@@ -41,6 +42,13 @@ final class ControllerCommand implements Runnable {
                             + " Default: 3, or 1 on a lone 'tidewater broker'.")
     private @Nullable Short replicas;
 
+    @Option(
+            names = "--consumer-group",
+            paramLabel = "NAME",
+            description =
+                    "Shows the job's offsets to Kafka's tools, unless it is 'none'. Default: the topic prefix and the job's name.")
+    private @Nullable String consumerGroup;
+
     @Mixin
     private NodeOptions node;
 
@@ -61,12 +69,19 @@ final class ControllerCommand implements Runnable {
         if (replicas != null && replicas < 1) {
             throw new ProblemException("--replicas must be at least 1, not " + replicas);
         }
+        if (consumerGroup != null && consumerGroup.isBlank()) {
+            throw new ProblemException("--consumer-group must be a name, or 'none'");
+        }
+        NodeConfig config = node.toConfig(listen);
+        String group =
+                consumerGroup != null ? consumerGroup : config.loaded().topics().consumerGroup();
         Node.runController(
-                node.toConfig(listen),
+                config,
                 Optional.ofNullable(partitions),
                 replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
                 scaling.toScaling(),
                 savepoints.toSchedule(),
-                new ControllerLevels(FeatureLevels.OF_THIS_BUILD, featureLevel.pin()));
+                new ControllerLevels(FeatureLevels.OF_THIS_BUILD, featureLevel.pin()),
+                Optional.of(group).filter(_ -> !"none".equals(consumerGroup)));
     }
 }

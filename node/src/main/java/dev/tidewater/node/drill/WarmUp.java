@@ -5,11 +5,14 @@ import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.worker.OpenResources;
 import dev.tidewater.node.setup.LoadedJob;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +111,7 @@ public final class WarmUp {
         warm = true;
     }
 
-    private void drillTheJob(Drill first, Supplier<InputSample> samples) {
+    private void drillTheJob(Drill first, Supplier<InputSample> samples) throws Exception {
         LoadedJob.Copy copy = null;
         Duration pause = FIRST_PAUSE;
         long drilledPosition = -1;
@@ -126,8 +129,7 @@ public final class WarmUp {
                     copy = copy == null ? loaded.another().get() : copy;
                     first.stop("there is input to go on with");
                     first.awaitEnd();
-                    if (!drill(StandIn.beside(copy.job()), copy.loader(), sample)
-                            .awaitEnd()) {
+                    if (!drillCopy(copy, sample)) {
                         return;
                     }
                     pause = MAX_PAUSE;
@@ -144,6 +146,28 @@ public final class WarmUp {
             }
             // Each try asks the controller, which may have hundreds of spares.
             pause = Duration.ofMillis(Math.min(pause.toMillis() * 3 / 2, MAX_PAUSE.toMillis()));
+        }
+    }
+
+    /** Returns whether the drill ended well. The copy has resources of its own, which are open only meanwhile. */
+    private boolean drillCopy(LoadedJob.Copy copy, InputSample sample) throws Exception {
+        OpenResources resources = within(copy.loader(), () -> OpenResources.of(copy.job()));
+        try {
+            return drill(StandIn.beside(copy.job()), copy.loader(), sample).awaitEnd();
+        } finally {
+            var _ = within(
+                    copy.loader(),
+                    Executors.callable(() -> resources.close(failure ->
+                            LOG.warn("A resource of the warm-up could not be closed", JobFailure.of(failure)))));
+        }
+    }
+
+    private static <T> T within(ClassLoader loader, Callable<T> step) throws Exception {
+        Thread.currentThread().setContextClassLoader(loader);
+        try {
+            return step.call();
+        } finally {
+            Thread.currentThread().setContextClassLoader(WarmUp.class.getClassLoader());
         }
     }
 

@@ -19,6 +19,7 @@ import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.ControllerLevels;
+import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -126,9 +127,10 @@ public final class Node {
             OptionalInt replicas,
             Scaling scaling,
             Optional<SavepointSchedule> savepoints,
-            ControllerLevels levels) {
+            ControllerLevels levels,
+            Optional<String> consumerGroup) {
         new Node(config, Optional.empty(), () -> {})
-                .control(partitionsOfNewTopics, replicas, scaling, savepoints, levels);
+                .control(partitionsOfNewTopics, replicas, scaling, savepoints, levels, consumerGroup);
     }
 
     private void work(
@@ -141,6 +143,7 @@ public final class Node {
         // It may read much bytecode, which must not hold up the loop.
         Code code = config.loaded().code();
         TcpNetwork network = bindNetwork();
+        shutdown.endWith(JobResources.open(config.loaded(), loop)::close);
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
         if (!awaitOutputs) {
@@ -218,7 +221,8 @@ public final class Node {
             OptionalInt replicas,
             Scaling scaling,
             Optional<SavepointSchedule> savepoints,
-            ControllerLevels levels) {
+            ControllerLevels levels,
+            Optional<String> consumerGroup) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
@@ -256,6 +260,8 @@ public final class Node {
             new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();
             controller.whenVetted(couldLead::set);
             monitor.watchController(controller::observe);
+            consumerGroup.ifPresent(group -> OffsetMirror.start(
+                    config.kafka(), group, loop, () -> controller.observe(0).map(Observation::status)));
             return controller.client();
         });
     }

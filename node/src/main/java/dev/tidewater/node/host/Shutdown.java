@@ -24,6 +24,8 @@ final class Shutdown {
 
     private volatile @Nullable Drainable drainable;
 
+    private volatile Runnable lastStep = () -> {};
+
     private Shutdown() {}
 
     static Shutdown install() {
@@ -36,6 +38,11 @@ final class Shutdown {
         drainable = patience.isZero() ? null : new Drainable(loop, worker, patience);
     }
 
+    /** It runs after any drain, and must not block for long. */
+    void endWith(Runnable step) {
+        lastStep = step;
+    }
+
     /** For a worker that is exiting by itself. */
     void nothingToDrain() {
         drainable = null;
@@ -44,6 +51,7 @@ final class Shutdown {
     private void run() {
         Drainable target = drainable;
         boolean drained = target != null && drain(target);
+        lastStep.run();
         Logs.flush();
         if (drained) {
             // Otherwise the exit code is the signal's.

@@ -25,6 +25,7 @@ final class WorkerMetrics {
                     stage -> Labels.of("stage", stage),
                     term.report().counters()::lateIn);
             writeRanges(term.report().ranges(), sheet);
+            JobMetrics.write(term.jobMetrics(), sheet);
         });
     }
 

@@ -12,6 +12,7 @@ import dev.tidewater.verify.sim.check.Audit;
 import dev.tidewater.verify.sim.check.ContainmentChecker;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.GroupOffsetChecker;
 import dev.tidewater.verify.sim.check.HealthChecker;
 import dev.tidewater.verify.sim.check.IdReader;
 import dev.tidewater.verify.sim.check.OrderChecker;
@@ -180,6 +181,7 @@ final class LedgerSimulation extends Simulation {
         if (cluster.startedAtLatestLevel()) {
             limitMessages();
         }
+        new GroupOffsetChecker(timeline(), ownership, operator::status).start();
         storm(scenario.stormNanos());
         lateParts.stop();
         calm();

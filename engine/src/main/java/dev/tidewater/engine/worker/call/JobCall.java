@@ -2,7 +2,9 @@ package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.Counter;
 import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Gauge;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
@@ -33,6 +35,7 @@ import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
@@ -103,6 +106,7 @@ public final class JobCall<K, V> implements Context {
     private final JoinCall<K, V> joinCall;
 
     private final ServiceReplies replies = new ServiceReplies();
+    private final MetricChanges metrics = new MetricChanges();
 
     private LoadedPages loaded = LoadedPages.NONE;
     private boolean pinning;
@@ -359,6 +363,23 @@ public final class JobCall<K, V> implements Context {
         limitEmissions();
     }
 
+    public MetricChanges metrics() {
+        return metrics;
+    }
+
+    @Override
+    public void count(Counter counter, long amount) {
+        parking.requireItsThread();
+        Context.super.count(counter, amount);
+        metrics.count(counter, amount);
+    }
+
+    @Override
+    public void set(Gauge gauge, double value) {
+        parking.requireItsThread();
+        metrics.set(gauge, value);
+    }
+
     @Override
     public Optional<InputRecord> inputRecord() {
         parking.requireItsThread();
@@ -470,6 +491,7 @@ public final class JobCall<K, V> implements Context {
         }
         timers.begin(watermark, leastNowMillis);
         emissions.clear();
+        metrics.clear();
         replies.rewind();
         refusal = null;
         joinCall.begin();

@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Wait;
@@ -377,6 +378,7 @@ public final class Committer {
         RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
         Commit commit = sealDraft(here, now);
         latencies.sampler().onSealed();
+        MetricChanges metrics = context.tally().draftMetrics.take();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
         waitersDueNanos = Long.MAX_VALUE;
@@ -404,6 +406,7 @@ public final class Committer {
             progress.onCounted(here, commit.restatement().isPresent(), now);
             counted = commit.number();
             context.tally().commits++;
+            context.tally().committedMetrics.add(metrics);
             commit.restatement().ifPresent(restatements::onCounted);
             outputs.onCounted(commit);
             waiting.forEach(Runnable::run);

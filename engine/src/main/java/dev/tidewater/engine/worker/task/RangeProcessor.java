@@ -591,6 +591,7 @@ public final class RangeProcessor {
         long commit = draft.number();
         JobCall<?, ?> done = window.headCall();
         int group = changes.add(key, done.writes());
+        tally.draftMetrics.add(done.metrics());
         long upsert = draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit));
         // Only a write of this commit keeps the key in the cache, and nothing else knows of an upsert that is held for
         // it.
