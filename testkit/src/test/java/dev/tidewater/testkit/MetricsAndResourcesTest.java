@@ -14,6 +14,7 @@ import dev.tidewater.api.Service;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Pipeline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +52,26 @@ class MetricsAndResourcesTest {
         assertThat(job.count(REMINDERS)).isEqualTo(1);
         assertThat(job.gauge(LAST_SUM)).hasValue(13);
         assertThat(calls).isGreaterThanOrEqualTo(disruption == Disruption.CRASH ? 6 : 5);
+    }
+
+    @Test
+    void aPipelinesFunctionsCountToo() {
+        JobHarness job = JobHarness.start(() -> {
+            Pipeline pipeline = new Pipeline();
+            pipeline.from(Job.reading("usage", Codecs.STRING, Codecs.LONG))
+                    .byKey()
+                    .<Long>process("measure", (_, units, context, _) -> {
+                        context.count(UNITS, units);
+                        context.set(LAST_SUM, 0.5);
+                    });
+            return pipeline.job().using(named("pool"));
+        });
+
+        job.input("usage", Codecs.STRING, Codecs.LONG).send("a", 3L);
+
+        assertThat(job.count(UNITS)).isEqualTo(3);
+        assertThat(job.gauge(LAST_SUM)).hasValue(0.5);
+        assertThat(happenings).containsExactly("open pool");
     }
 
     @Test
