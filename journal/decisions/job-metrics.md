@@ -26,3 +26,5 @@ Only the third was built. Prometheus expects counters to start again, and state 
 ## Closing
 A worker that gives up on draining still processes while its shutdown hook runs. If `close` ran beside it, a function would find its connection closed and throw, and with
 `onFailure(DEAD_LETTER)` a sound event would be committed as a dead letter. So `close` runs on the engine's thread, which then never runs anything else.
+
+The first run on real processes showed that `down` killed workers as soon as they were fenced, before they had closed anything. It now waits for them to exit.

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Opens a job's resources in a worker's process, and closes them as that ends. */
 final class JobResources {
     private static final Logger LOG = LoggerFactory.getLogger(JobResources.class);
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final OpenResources open;
     private final Executor loop;

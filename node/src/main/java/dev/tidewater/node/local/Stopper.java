@@ -12,6 +12,10 @@ final class Stopper {
     private static final Duration NODE_GRACE = Duration.ofSeconds(3);
 
     private static final Duration FINISHING_GRACE = Duration.ofSeconds(10);
+
+    /** For a worker to hear of its fence, and close the job's resources. */
+    private static final Duration CLOSING_GRACE = Duration.ofSeconds(6);
+
     private static final Duration BROKER_GRACE = Duration.ofSeconds(20);
     private static final Duration AFTER_KILL = Duration.ofSeconds(30);
 
@@ -25,8 +29,12 @@ final class Stopper {
      */
     static void finishWorkers(List<Member> members, BooleanSupplier hasWorkers) {
         if (members.stream().anyMatch(member -> member.is(Member.CONTROLLER)) && hasWorkers.getAsBoolean()) {
-            members.stream().filter(member -> member.is(Member.WORKER)).forEach(Member::terminate);
-            var _ = Poll.until(FINISHING_GRACE, () -> !hasWorkers.getAsBoolean());
+            List<Member> workers =
+                    members.stream().filter(member -> member.is(Member.WORKER)).toList();
+            workers.forEach(Member::terminate);
+            if (Poll.until(FINISHING_GRACE, () -> !hasWorkers.getAsBoolean())) {
+                var _ = Poll.until(CLOSING_GRACE, () -> workers.stream().noneMatch(Member::isAlive));
+            }
         }
     }
 
