@@ -34,3 +34,4 @@ A retention of a week is still refused. It is Kafka's default, so it says that n
 ## Names
 The JVM believes DNS for 30 s, and a missing name for 10 s. Both are now 1 s. A node resolves a name only when it dials, so that adds no steady load.
 The JDK's own `java.security` overrides the option for missing names, which is why `Main` sets that one again.
+With a controller, and then a broker, brought back under its name at another address, the next reading showed after 95 and 70 ms, where it had taken some 20 s.

@@ -196,8 +196,9 @@ public final class KafkaTopics implements AutoCloseable {
         try {
             awaitCreation(topic, result);
         } catch (KafkaSetupException e) {
-            if (isRefusedSetting(e.getCause())) {
-                return new TopicPlan.Answer.Refused(String.valueOf(e.getCause().getMessage()));
+            Throwable cause = e.getCause();
+            if (cause != null && isRefusedSetting(cause)) {
+                return new TopicPlan.Answer.Refused(String.valueOf(cause.getMessage()));
             }
             throw e;
         }
@@ -211,10 +212,10 @@ public final class KafkaTopics implements AutoCloseable {
     }
 
     /** Services differ in which error they give. */
-    private static boolean isRefusedSetting(@Nullable Throwable cause) {
+    private static boolean isRefusedSetting(Throwable cause) {
         return cause instanceof PolicyViolationException
                 || cause instanceof InvalidRequestException
-                || (cause != null && cause.getClass() == InvalidConfigurationException.class);
+                || cause.getClass() == InvalidConfigurationException.class;
     }
 
     private void create(List<NewTopic> wanted) {
