@@ -53,6 +53,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Dry calls are put off until the watermark is used](decisions/lazy-dry-calls.md)
 - [Another client's partitioner is found and named](decisions/partitioners.md)
 - [Verdicts on unknown schemas](decisions/schema-verdicts.md)
+- [Asking a schema registry](decisions/schema-registries.md)
 - [Headers, offsets and tombstones](decisions/whole-records.md)
 
 ## Speed
@@ -109,7 +110,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md)
-- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
+- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), and [a third](runs/third-reading-after-f82a90be.md)
 
 ## Bugs
 One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).
@@ -430,6 +431,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [W252](bugs/bug-W252-records-of-1969.md). Records with no Kafka timestamp went to a window of 1969
 - [O3](bugs/bug-O3-deposed-when-kafka-turns-slow.md). A sound leader was deposed when Kafka turned slow
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
+- [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
 
 **A limit that the guarantees state**
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled

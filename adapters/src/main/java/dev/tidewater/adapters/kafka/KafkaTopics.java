@@ -47,7 +47,6 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.jspecify.annotations.Nullable;
 
 /** Creates and checks a job's topics before it starts. Every method blocks, and may throw {@link KafkaSetupException}. */
 public final class KafkaTopics implements AutoCloseable {
