@@ -54,7 +54,7 @@ final class Homeward {
     }
 
     /** @param homes gives, for an owner, the workers to which its keys go if they have a copy */
-    private List<Placement> sentTo(Function<Term, Set<Term>> homes) {
+    List<Placement> sentTo(Function<Term, Set<Term>> homes) {
         List<Placement> layout = new ArrayList<>();
         for (Holding holding : holdings) {
             Term owner = holding.owner().orElse(DraftAssignment.NOBODY);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -48,6 +49,16 @@ public final class Planner {
     public static List<Placement> rehome(List<Holding> holdings, List<Term> workers) {
         requireWorkers(workers);
         return rehomed(sorted(holdings), workers).placements();
+    }
+
+    /** For workers that are back with their disks: moves only the keys that those have, and the ranges that must move. */
+    public static List<Placement> sendHome(List<Holding> holdings, List<Term> workers, Set<Term> returned) {
+        requireWorkers(workers);
+        List<Holding> sorted = sorted(holdings);
+        List<Placement> atHome = new Homeward(sorted, workers).sentTo(_ -> returned);
+        return keepUntouched(
+                placements(sorted),
+                Ranges.joinNeighbours(rehomed(sorted, workers, atHome).placements()));
     }
 
     /**
@@ -103,11 +114,15 @@ public final class Planner {
     }
 
     private static DraftAssignment rehomed(List<Holding> sorted, List<Term> workers) {
+        return rehomed(sorted, workers, placements(sorted));
+    }
+
+    private static DraftAssignment rehomed(List<Holding> sorted, List<Term> workers, List<Placement> start) {
         Profile load = Weights.ofLoad(sorted, Weights.ofSize(sorted), workers.size());
-        DraftAssignment layout = new DraftAssignment(load, workers, placements(sorted));
+        DraftAssignment layout = new DraftAssignment(load, workers, start);
         new RangeAssigner(layout, LoadBounds.ofFailover(layout.share())).run();
         if (PlanSearch.isReadTooOften(Ranges.joinNeighbours(layout.placements()), workers.size())) {
-            layout = new DraftAssignment(load, workers, placements(sorted));
+            layout = new DraftAssignment(load, workers, start);
             new RangeAssigner(layout, LoadBounds.wide(layout.share())).run();
         }
         return layout;

@@ -109,7 +109,7 @@ final class Autoscaler {
     private boolean isSpreadDue() {
         Map<Term, Long> rates = loads.of(candidates.active());
         rates.keySet().removeIf(this::waitsForKafka);
-        boolean isSettled = isSettled();
+        boolean isSettled = loads.isSettled();
         return loads.overloads().isRescueDue(context.nanos(), isSettled, rates, loads.isAnyOverloadedByOneKey())
                 || (isSettled && loads.overloads().isThereRoom(rates) && hotSpots.isDue(context.nanos(), rates));
     }
@@ -161,7 +161,7 @@ final class Autoscaler {
         int floor = scheduled().map(Schedule.Change::workers).orElse(0);
         int advice = load.map(policy -> policy.advise(context.nanos(), candidates.wanted(), floor))
                 .orElse(candidates.wanted());
-        if (advice == candidates.wanted() || (advice < candidates.wanted() && !isSettled())) {
+        if (advice == candidates.wanted() || (advice < candidates.wanted() && !loads.isSettled())) {
             return false;
         }
         resize("load", advice);
@@ -225,10 +225,6 @@ final class Autoscaler {
                 || roster.reportOf(term)
                         .filter(report -> !report.stuckOutputs().isEmpty())
                         .isPresent();
-    }
-
-    private boolean isSettled() {
-        return state.tenures().stream().allMatch(tenure -> tenure.isCurrent() && roster.hasLanded(tenure));
     }
 
     private long wallMillis() {

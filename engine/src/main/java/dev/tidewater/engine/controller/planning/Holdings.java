@@ -45,8 +45,9 @@ final class Holdings {
         return current(loads.history()::recent);
     }
 
-    boolean isOverloaded() {
-        return loads.isOverloaded();
+    /** Whether a worker is behind, and the figures say why. In a move or a failover they show mostly that, and not the keys' own load. */
+    boolean needsLevelling() {
+        return loads.isOverloaded() && loads.isSettled();
     }
 
     /** Whether it is so already, and needs no new epoch. */

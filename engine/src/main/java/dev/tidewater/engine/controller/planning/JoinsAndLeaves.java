@@ -67,6 +67,10 @@ final class JoinsAndLeaves {
     }
 
     void tick() {
+        // First, or a plan that fills a vacancy would give such a worker whatever evens out the load.
+        if (!candidates.hasOrphans()) {
+            takeBack(restarts.returned());
+        }
         Set<Term> stopping = candidates.stopping();
         // A spare has nothing to hand over, and a fence tells it so.
         letGo(stopping, Role.SPARE, "it is stopping");
@@ -95,9 +99,6 @@ final class JoinsAndLeaves {
         } else if (vacancies && !sharedFailover.isUnderWay(staying)) {
             fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
         }
-        if (!candidates.hasOrphans()) {
-            takeBack(restarts.returned());
-        }
         if (mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
             mayHaveInheritedAnIdleWorker = shareWithIdleWorkers().isPresent();
             plans.enactWhenIntroduced(this::shareWithIdleWorkers);
@@ -107,8 +108,7 @@ final class JoinsAndLeaves {
     private void takeBack(List<Term> returned) {
         if (!returned.isEmpty()) {
             List<Term> workers = candidates.makingRoomFor(returned, room());
-            plans.enact(
-                    proposer.balance(subjectFor(returned) + " back with state", wantedWith(workers), workers), true);
+            plans.enact(proposer.takeBack(subjectFor(returned), wantedWith(workers), workers, returned), true);
         }
     }
 

@@ -25,13 +25,16 @@ final class LoadHistory {
         this.sampledNanos = nowNanos;
     }
 
-    /** @param measured has every current range; one that is not measured keeps the load that its keys last had */
-    void record(long nowNanos, Map<Range, Optional<RangeLoad>> measured) {
+    /**
+     * @param measured has every current range; one that is not measured keeps the load that its keys last had
+     * @param isTypical false for figures that show a recovery, and so must not count as lasting
+     */
+    void record(long nowNanos, Map<Range, Optional<RangeLoad>> measured, boolean isTypical) {
         Map<Integer, List<RangeLoad>> next = new HashMap<>();
         measured.forEach((range, load) -> load.or(() -> recent(range))
                 .ifPresent(known -> next.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                         .add(known)));
-        if (nowNanos - sampledNanos >= BETWEEN_SAMPLES_NANOS) {
+        if (isTypical && nowNanos - sampledNanos >= BETWEEN_SAMPLES_NANOS) {
             sampledNanos = nowNanos;
             samples.add(latest);
         }

@@ -66,7 +66,7 @@ final class Loads {
                             .map(demand -> costs.loadOf(tenure.range().slice(), demand, doubt))
                             .or(() -> byCallsMade(tenure)));
         }
-        history.record(context.nanos(), measured);
+        history.record(context.nanos(), measured, isSettled() || !isOverloaded());
     }
 
     LoadHistory history() {
@@ -75,6 +75,11 @@ final class Loads {
 
     Overloads overloads() {
         return overloads;
+    }
+
+    /** Whether no state is on its way. */
+    boolean isSettled() {
+        return context.state().tenures().stream().allMatch(tenure -> tenure.isCurrent() && roster.hasLanded(tenure));
     }
 
     boolean isOverloaded() {

@@ -23,13 +23,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
 final class Proposer {
     static final String FAILOVER = "failover";
     static final String MERGE = "merge";
+    private static final String BACK_WITH_STATE = " back with state";
+    private static final double MIN_SHARE_AT_HOME = 0.5;
 
     private final ControlState state;
     private final HeartbeatTracker roster;
@@ -93,15 +97,42 @@ final class Proposer {
         return new Proposal.Change(FAILOVER, candidates.wanted(), workers, List.of(), layout);
     }
 
+    /** One that only makes up for a failure is no rescue, so it moves no more than it must. */
     Proposal.Change balance(String reason, int wanted, List<Term> workers) {
-        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, holdings::current));
+        String last = state.plan().reason();
+        boolean mayLevel = wanted > candidates.wanted() || !(last.equals(FAILOVER) || last.endsWith(BACK_WITH_STATE));
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, mayLevel, holdings::current));
+    }
+
+    /** Gives workers that have come back the keys on their disks, and nothing else, unless that would leave one with too little. */
+    Proposal.Change takeBack(String subject, int wanted, List<Term> workers, List<Term> returned) {
+        Set<Term> homes = returned.stream().filter(workers::contains).collect(Collectors.toSet());
+        List<Placement> layout = grained(new Interleaving(state.layout().ids())
+                .plan(holdings.current(), current -> Planner.sendHome(current, workers, homes)));
+        double enough = MIN_SHARE_AT_HOME * hashesOf(layout, _ -> true) / Math.max(wanted, workers.size());
+        if (homes.stream().anyMatch(home -> hashesOf(layout, home::equals) < enough)) {
+            return new Proposal.Change(
+                    subject + BACK_WITH_STATE,
+                    wanted,
+                    workers,
+                    List.of(),
+                    layoutFor(workers, false, holdings::current));
+        }
+        return new Proposal.Change(subject + BACK_WITH_STATE, wanted, workers, List.of(), layout);
+    }
+
+    private static long hashesOf(List<Placement> layout, Predicate<Term> owners) {
+        return layout.stream()
+                .filter(placement -> owners.test(placement.owner()))
+                .mapToLong(placement -> placement.range().slice().width())
+                .sum();
     }
 
     /** Evens out the load that the active workers have just now. */
     Proposal.Change rebalance(String reason) {
         List<Term> workers = candidates.active();
         return new Proposal.Change(
-                reason, candidates.wanted(), workers, List.of(), layoutFor(workers, holdings::withRecentLoad));
+                reason, candidates.wanted(), workers, List.of(), layoutFor(workers, true, holdings::withRecentLoad));
     }
 
     /** Moves the cuts that an earlier build made within the key groups of a join's stage, once every range has an owner. */
@@ -142,7 +173,9 @@ final class Proposer {
 
     /** An order for the present size moves nothing, so it is safe to repeat. */
     private List<Placement> layoutOfRescale(List<Term> workers) {
-        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers, holdings::current);
+        return candidates.owners().equals(Set.copyOf(workers))
+                ? List.of()
+                : layoutFor(workers, true, holdings::current);
     }
 
     private Optional<Member> findAlive(String id) {
@@ -216,7 +249,7 @@ final class Proposer {
                 layout);
     }
 
-    private List<Placement> layoutFor(List<Term> workers, Supplier<List<Holding>> unlessOverloaded) {
+    private List<Placement> layoutFor(List<Term> workers, boolean mayLevel, Supplier<List<Holding>> unlessOverloaded) {
         if (forecast != null
                 && forecast.afterPlan() == state.plan().number()
                 && forecast.workers().equals(workers)) {
@@ -227,7 +260,7 @@ final class Proposer {
         }
         PartitionIds ids = state.layout().ids();
         return grained(
-                holdings.isOverloaded()
+                mayLevel && holdings.needsLevelling()
                         ? StageBalancer.level(holdings.withRecentLoad(), workers, ids)
                         : balanceWithinDisks(unlessOverloaded.get(), workers));
     }
