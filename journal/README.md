@@ -48,6 +48,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
+- [A broadcast table is confirmed after each read of the input](decisions/broadcast-tables.md)
 - [A join that is behind goes by its sources' timestamps](decisions/joins-that-are-behind.md)
 - [Rows that are not in time order](decisions/late-rows.md)
 - [Dry calls are put off until the watermark is used](decisions/lazy-dry-calls.md)

@@ -30,6 +30,11 @@ public interface Context extends KeyState {
 
     Timers timers();
 
+    /** The rows of a table that the stage names in {@link Stage.Builder#readingBroadcast}, as they are now. */
+    default <K, V> BroadcastTable.Rows<K, V> rows(BroadcastTable<K, V> table) {
+        throw new UnsupportedOperationException(getClass().getName() + " has no broadcast tables");
+    }
+
     /** How many bytes this call has written and emitted. It may make 8 MB, so a function with more to do can set a timer for the rest. */
     default long bytesSoFar() {
         return 0;

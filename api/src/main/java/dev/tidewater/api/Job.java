@@ -55,6 +55,14 @@ public record Job(List<Stage<?, ?>> stages) {
                 .toList();
     }
 
+    /** Those of all stages, each once. */
+    public List<BroadcastTable<?, ?>> broadcastTables() {
+        return stages.stream()
+                .flatMap(stage -> stage.broadcastTables().stream())
+                .distinct()
+                .toList();
+    }
+
     /** Every topic that the job writes for others to read, those for dead letters and late events included. */
     public List<String> outputTopics() {
         return stages.stream()

@@ -93,6 +93,10 @@ public final class Stage<K, V> {
         return parts.states;
     }
 
+    public List<BroadcastTable<?, ?>> broadcastTables() {
+        return parts.broadcastTables;
+    }
+
     public List<Output<?, ?>> outputs() {
         return parts.outputs;
     }
@@ -287,6 +291,14 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> keeping(StateSpec... states) {
             parts.states = Stream.concat(parts.states.stream(), List.of(states).stream())
+                    .distinct()
+                    .toList();
+            return this;
+        }
+
+        /** Lets the stage's calls look at these tables, through {@link Context#rows}. */
+        public Builder<K, V> readingBroadcast(BroadcastTable<?, ?>... tables) {
+            parts.broadcastTables = Stream.concat(parts.broadcastTables.stream(), List.of(tables).stream())
                     .distinct()
                     .toList();
             return this;

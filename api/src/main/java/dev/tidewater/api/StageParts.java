@@ -30,6 +30,7 @@ final class StageParts<K, V> implements Cloneable {
     List<String> takesOnlyRowsFrom = List.of();
 
     List<StateSpec> states = List.of();
+    List<BroadcastTable<?, ?>> broadcastTables = List.of();
 
     @Nullable
     TableLookup<K, V> tableLookup;

@@ -19,6 +19,7 @@ import dev.tidewater.engine.time.SourceTime;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.AbstractMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,7 +73,7 @@ public final class JobHarness {
 
     /** The codecs need not be the job's: others can write what a real producer would, or what it should not. */
     public <K, V> Input<K, V> input(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        var _ = readerOf(topic);
+        var _ = partitionerOf(topic);
         return new Input<>(this, topic, keyCodec, valueCodec);
     }
 
@@ -173,7 +174,7 @@ public final class JobHarness {
 
     void send(String topic, OutputRecords.Entry record, long timestampMillis) {
         byte[] key = record.key();
-        Partitioner partitioner = readerOf(topic).partitioner();
+        Partitioner partitioner = partitionerOf(topic);
         int partition = key == null || partitioner == Partitioner.NONE
                 ? sent++ % partitions
                 : Keys.partition(partitioner, key, 0, key.length, partitions);
@@ -225,14 +226,17 @@ public final class JobHarness {
         return records;
     }
 
-    private Stage<?, ?> readerOf(String topic) {
-        List<Stage<?, ?>> readers =
-                job.stages().stream().filter(stage -> !stage.isInternal()).toList();
-        return readers.stream()
-                .filter(stage -> stage.input().equals(topic))
-                .findFirst()
-                .orElseThrow(() -> unknown(
-                        "input", topic, readers.stream().map(Stage::input).toList()));
+    private Partitioner partitionerOf(String topic) {
+        Map<String, Partitioner> inputs = new LinkedHashMap<>();
+        job.stages().stream()
+                .filter(stage -> !stage.isInternal())
+                .forEach(stage -> inputs.putIfAbsent(stage.input(), stage.partitioner()));
+        job.broadcastTables().forEach(table -> inputs.putIfAbsent(table.topic(), Partitioner.MURMUR2));
+        Partitioner partitioner = inputs.get(topic);
+        if (partitioner == null) {
+            throw unknown("input", topic, List.copyOf(inputs.keySet()));
+        }
+        return partitioner;
     }
 
     @SuppressWarnings("unchecked")

@@ -53,6 +53,11 @@ public final class JobTopicSettings {
                 .toList();
         boolean getsRejects = job.stages().stream()
                 .anyMatch(stage -> topic.equals(stage.deadLetterTopic()) || topic.equals(stage.lateTopic()));
+        if (outputs.isEmpty()
+                && job.broadcastTables().stream()
+                        .anyMatch(table -> table.topic().equals(topic))) {
+            return Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+        }
         if (outputs.isEmpty()) {
             return getsRejects ? RARE_RECORDS : Map.of();
         }

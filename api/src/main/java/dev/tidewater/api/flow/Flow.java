@@ -1,11 +1,13 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Stage;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,6 +67,28 @@ public final class Flow<K, V> {
         }
         return changing(next -> (key, value, context) ->
                 next.accept(key, function.apply(context.inputRecord().orElseThrow(), value), context));
+    }
+
+    /**
+     * Joins each record with a row of a table that every worker holds, as with a {@code GlobalKTable}. It needs no internal topic.
+     *
+     * @param rowKey gives the key of the record's row, or null if it has none
+     * @param joiner is given an empty row if the table has none, so that no record is lost unseen
+     */
+    public <J, T, R> Flow<K, R> join(
+            BroadcastTable<J, T> table, Function<? super V, ? extends J> rowKey, BiFunction<V, Optional<T>, R> joiner) {
+        return mapWithRows(
+                table,
+                (value, rows) -> joiner.apply(
+                        value, Optional.<J>ofNullable(rowKey.apply(value)).flatMap(rows::get)));
+    }
+
+    /** Changes the values with the help of a whole broadcast table, as when each record is checked against every rule. */
+    public <J, T, R> Flow<K, R> mapWithRows(
+            BroadcastTable<J, T> table, BiFunction<? super V, BroadcastTable.Rows<J, T>, ? extends R> function) {
+        place.stage().builder().readingBroadcast(table);
+        return changing(
+                next -> (key, value, context) -> next.accept(key, function.apply(value, context.rows(table)), context));
     }
 
     public <R> Flow<K, R> flatMap(Function<? super V, ? extends Iterable<? extends R>> function) {

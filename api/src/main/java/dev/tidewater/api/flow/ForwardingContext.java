@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
@@ -56,6 +57,11 @@ abstract class ForwardingContext implements Context {
     @Override
     public Optional<InputRecord> inputRecord() {
         return plain.inputRecord();
+    }
+
+    @Override
+    public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
+        return plain.rows(table);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
@@ -72,6 +73,11 @@ final class LateCall implements Context {
     @Override
     public Optional<InputRecord> inputRecord() {
         return real.inputRecord();
+    }
+
+    @Override
+    public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
+        return real.rows(table);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.api.spi;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.KeyState;
@@ -230,6 +231,11 @@ public final class Expiry {
         @Override
         public Optional<InputRecord> inputRecord() {
             return plain.inputRecord();
+        }
+
+        @Override
+        public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
+            return plain.rows(table);
         }
 
         @Override

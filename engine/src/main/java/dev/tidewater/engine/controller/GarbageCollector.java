@@ -10,10 +10,12 @@ import dev.tidewater.engine.controller.log.UnfinishedTerm;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
+import dev.tidewater.engine.controller.storage.ReportedFloors;
 import dev.tidewater.engine.controller.storage.StageTrimmer;
 import dev.tidewater.engine.controller.storage.StoreAudit;
 import dev.tidewater.engine.controller.tables.Preloads;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -60,6 +62,7 @@ final class GarbageCollector {
     private final SavepointTaker savepoints;
     private final ControlCopies copies;
     private final StageTrimmer stages;
+    private final ReportedFloors floors;
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
 
     /** The deletions of the last sweep, if they had to wait. */
@@ -73,7 +76,9 @@ final class GarbageCollector {
             HeartbeatTracker roster,
             StoreAudit audit,
             SavepointTaker savepoints,
-            ControlCopies copies) {
+            ControlCopies copies,
+            ReportedFloors floors) {
+        this.floors = floors;
         this.copies = copies;
         this.savepoints = savepoints;
         this.audit = audit;
@@ -101,12 +106,19 @@ final class GarbageCollector {
         roots().ifPresent(roots -> {
             trimJournals(roots);
             Preloads.releaseLoaded(context, roots);
-            // These trims are rare, so they do not wait for a fallback to catch up.
             List<Checkpoint> readers = new ArrayList<>(roots);
             state.fallbacks().forEach(readers::remove);
-            stages.trimIfDue(state.layout(), readers);
+            stages.trimIfDue(state.layout(), readers, state.fallbacks(), floors.lowestOf(publishingTerms()));
             state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
         });
+    }
+
+    private Set<Term> publishingTerms() {
+        return Stream.concat(
+                        state.members().stream().map(Member::term),
+                        state.outputs().unfinished().stream()
+                                .map(term -> term.admission().term()))
+                .collect(Collectors.toSet());
     }
 
     private void everyInterval(Consumer<Runnable> work) {

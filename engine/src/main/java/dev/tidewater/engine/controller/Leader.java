@@ -36,6 +36,7 @@ import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.controller.storage.Fallbacks;
 import dev.tidewater.engine.controller.storage.JournalWatch;
 import dev.tidewater.engine.controller.storage.Markers;
+import dev.tidewater.engine.controller.storage.ReportedFloors;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.storage.StoreAudit;
 import dev.tidewater.engine.keyspace.Term;
@@ -80,6 +81,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final HungCalls hungCalls;
     private final Planning planning;
     private final StoreAudit audit;
+    private final ReportedFloors floors = new ReportedFloors();
     private final ControlCopies copies;
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
@@ -113,7 +115,7 @@ final class Leader implements RpcEndpoint.Handler {
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.copies = new ControlCopies(context);
-        GarbageCollector collector = new GarbageCollector(context, roster, audit, savepoints, copies);
+        GarbageCollector collector = new GarbageCollector(context, roster, audit, savepoints, copies, floors);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, roster);
@@ -301,6 +303,7 @@ final class Leader implements RpcEndpoint.Handler {
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);
+            floors.onReport(term, report.settledFloors());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
             detector.onReport(member.get(), report);

@@ -35,6 +35,7 @@ import java.util.Optional;
  * @param pendingOutputs what it knows of them, and its assignment does not
  * @param scatteredOutputs the topics in which its results need not keep to its scope
  * @param idleUntilWatermark if it has long had no event, the lowest watermark that a timer of its later stages waits for
+ * @param settledFloors now and then, for each topic between stages
  * @param checkup each is sent once
  * @param leftoverFiles the {@linkplain #hashOfFile hashes} of those that earlier terms left on its disk, while it has no ranges
  */
@@ -70,6 +71,7 @@ public record Report(
         @Field(322) List<Integer> leftoverFiles,
         @Field(261) List<String> scatteredOutputs,
         @Field(340) Optional<Long> idleUntilWatermark,
+        @Field(510) List<TopicFloors> settledFloors,
         @Field(350) Optional<Checkup> checkup) {
 
     /** A few bytes stand for a name, since a collision can only make a plan a little worse. */

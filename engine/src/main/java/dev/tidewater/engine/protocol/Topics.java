@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -49,7 +50,11 @@ public record Topics(String job) {
 
     /** All that the job's stages read and write, as opposed to the control log and the journal. */
     public List<String> usedBy(Job definition) {
-        return Stream.concat(definition.stages().stream().map(this::inputOf), outputsOf(definition).stream())
+        return Stream.of(
+                        definition.stages().stream().map(this::inputOf),
+                        definition.broadcastTables().stream().map(BroadcastTable::topic),
+                        outputsOf(definition).stream())
+                .flatMap(topics -> topics)
                 .distinct()
                 .toList();
     }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.ListSpec;
@@ -93,6 +94,11 @@ final class DryCall implements Context {
         if (bytes > OutputLimits.MAX_RECORD_BYTES || emittedBytes > 4L * Settings.MOST_EVENT_BYTES) {
             throw new BadRecordException("its output is too large");
         }
+    }
+
+    @Override
+    public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
+        throw stop();
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.TermFigures;
+import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
@@ -77,8 +78,13 @@ final class HeartbeatBuilder {
     }
 
     Report forHeartbeat() {
-        Report report =
-                report(workshop.pulse().sampler().takeVitals(behindMillis()), fallbacks.take(), checkups.take());
+        Report report = report(
+                workshop.pulse().sampler().takeVitals(behindMillis()),
+                fallbacks.take(),
+                checkups.take(),
+                workshop.committer()
+                        .outputs()
+                        .takeSettledFloors(workshop.committer().recoveryPoint()));
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
         report.ranges().stream()
                 .filter(RangeStatus::mayFailToRead)
@@ -91,7 +97,7 @@ final class HeartbeatBuilder {
         Sampler sampler = workshop.pulse().sampler();
         return new TermFigures(
                 facilities.admission().term(),
-                report(Optional.empty(), List.of(), Optional.empty()),
+                report(Optional.empty(), List.of(), Optional.empty(), List.of()),
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency());
@@ -112,7 +118,11 @@ final class HeartbeatBuilder {
         return ranges.stream().mapToLong(range -> range.behindMillis(now)).max().orElse(0);
     }
 
-    private Report report(Optional<Vitals> vitals, List<Checkpoint> stored, Optional<Checkup> checkup) {
+    private Report report(
+            Optional<Vitals> vitals,
+            List<Checkpoint> stored,
+            Optional<Checkup> checkup,
+            List<TopicFloors> settledFloors) {
         Committer committer = workshop.committer();
         List<Checkpoint> released = ranges.stream()
                 .flatMap(range -> range.unloggedClosing().stream())
@@ -158,6 +168,7 @@ final class HeartbeatBuilder {
                 leftoverFiles(),
                 outputs.scatteredTopics(),
                 idleness.ofTerm(),
+                settledFloors,
                 checkup);
     }
 

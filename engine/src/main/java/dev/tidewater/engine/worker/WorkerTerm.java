@@ -26,6 +26,7 @@ import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.time.ClockPoll;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RequestLease;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -154,8 +155,16 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
+        BroadcastCopies broadcasts = BroadcastCopies.of(job, ports, this::wake);
         Stages stages = new Stages(
-                job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
+                job,
+                code,
+                first.trust().orElse(Trust.USUAL),
+                layout,
+                ports.loop(),
+                clock,
+                broadcasts,
+                draft::maxRecordBytes);
         this.workshop = new TaskContext(
                 facilities,
                 stages,
@@ -200,6 +209,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
+        parts.onStart(broadcasts::start).reporting(broadcasts::problems);
         parts.onStart(this::proveItCanCommit).reporting(committer::problems);
         parts.reporting(
                 () -> workshop.services().problem(facilities.admission().info().id()).stream()

@@ -30,9 +30,11 @@ class GuideTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
 
     @ParameterizedTest
-    @ValueSource(strings = {"writing-jobs.md", "joins.md", "services.md"})
+    @ValueSource(strings = {"writing-jobs.md", "joins.md", "windows.md", "services.md"})
     void everySnippetInThePageIsCompiledHere(String page) throws IOException {
         StringBuilder sources = new StringBuilder();
+        sources.append(
+                withoutIndents(Files.readString(Path.of("src/main/java/dev/tidewater/examples/billing/Billing.java"))));
         try (Stream<Path> files = Files.list(Path.of("src/test/java/dev/tidewater/examples/guide"))) {
             for (Path file : files.toList()) {
                 sources.append(withoutIndents(Files.readString(file)));

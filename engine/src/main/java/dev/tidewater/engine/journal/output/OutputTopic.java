@@ -38,7 +38,7 @@ public final class OutputTopic {
         internal = true;
     }
 
-    boolean isInternal() {
+    public boolean isInternal() {
         return internal;
     }
 

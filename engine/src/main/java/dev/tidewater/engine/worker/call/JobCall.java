@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.InputRecord;
@@ -43,6 +44,7 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
+import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.PinnedPages;
@@ -101,6 +103,7 @@ public final class JobCall<K, V> implements Context {
     private final TimerChanges timers;
     private final Emissions emissions;
     private final JoinCall<K, V> joinCall;
+    private final BroadcastCopies broadcasts;
 
     private final ServiceReplies replies = new ServiceReplies();
 
@@ -131,6 +134,7 @@ public final class JobCall<K, V> implements Context {
             JobTopology layout,
             TimeOfDay clock,
             Joins joins,
+            BroadcastCopies broadcasts,
             IntUnaryOperator maxRecordBytes,
             StateAccess.Shared shared,
             Function<Runnable, Coroutine> coroutines) {
@@ -140,6 +144,7 @@ public final class JobCall<K, V> implements Context {
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
+        this.broadcasts = broadcasts;
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -400,6 +405,13 @@ public final class JobCall<K, V> implements Context {
     public TimerChanges timers() {
         useContext();
         return timers;
+    }
+
+    @Override
+    public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
+        parking.requireItsThread();
+        useContext();
+        return broadcasts.rows(table, stage, refused -> refusal = refused);
     }
 
     @Override

@@ -21,6 +21,7 @@ import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.ArrayDeque;
@@ -51,6 +52,7 @@ public final class Stages {
     private final VersionLoads versionLoads;
     private final JobClock clock;
     private final Joins joins;
+    private final BroadcastCopies broadcasts;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
     /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
@@ -63,11 +65,13 @@ public final class Stages {
             JobTopology layout,
             Loop loop,
             JobClock clock,
+            BroadcastCopies broadcasts,
             IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         this.versionLoads = new VersionLoads(layout);
         this.clock = clock;
+        this.broadcasts = broadcasts;
         List<String> names = job.stages().stream().map(Stage::name).toList();
         if (!names.equals(layout.inputs().stream().map(JobTopology.Input::stage).toList())) {
             throw new IllegalStateException("this worker's job has the stages " + names
@@ -77,10 +81,12 @@ public final class Stages {
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, Coroutine::plain));
+            calls.add(new JobCall<>(
+                    job, stage, layout, clock, joins, broadcasts, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(
+                            job, stage, layout, clock, joins, broadcasts, maxRecordBytes, shared, loop::coroutine)));
         }
     }
 
@@ -125,6 +131,10 @@ public final class Stages {
 
     public JobClock clock() {
         return clock;
+    }
+
+    public BroadcastCopies broadcasts() {
+        return broadcasts;
     }
 
     public Joins joins() {

@@ -21,8 +21,10 @@ import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.worker.migration.TermContext;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +62,7 @@ public final class TermOutputs {
     private final Publisher publisher;
     private final InheritedOutputs inherited;
     private final LateFloors lateFloors;
+    private final SettledFloors settledFloors;
     private final UnsentOutputs unsent;
     private final OutputScope scope;
     private final Releases releases;
@@ -93,6 +96,7 @@ public final class TermOutputs {
         this.inherited = new InheritedOutputs(ports, context.admission().term(), this::onHoldsNarrowed);
         this.unsent = new UnsentOutputs(publisher, inherited, host.restateNow());
         this.lateFloors = new LateFloors(watch, publisher, ports.witness(), host.restateNow());
+        this.settledFloors = new SettledFloors(draft, ports.loop().nanos());
         this.scope = new OutputScope(ports.witness(), host.reportSoon(), publisher::onHoldsNarrowed);
         this.releases = new Releases(context, ranges, publisher, inherited, this::mayLeaveOutputs, host.reportSoon());
         this.backpressure = new OutputBackpressure(publisher, draft, commitSize, ports.witness());
@@ -155,6 +159,13 @@ public final class TermOutputs {
         return Stream.concat(draft.scatteredTopics(), scope.wantedTopics())
                 .distinct()
                 .toList();
+    }
+
+    /** A floor is worth no trim unless a finisher would trust it in an emptied log. */
+    public List<TopicFloors> takeSettledFloors(RecoveryPoint point) {
+        return context.features().has(Feature.FIRM_FLOORS)
+                ? settledFloors.take(context.ports().loop().nanos(), publishedThrough(), point.commit())
+                : List.of();
     }
 
     public boolean isAnyRefused() {

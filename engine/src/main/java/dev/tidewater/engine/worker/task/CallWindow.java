@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -49,6 +50,7 @@ final class CallWindow {
     private final RangeCache cache;
     private final @Nullable RangeTimers timers;
     private final RangeKeys keys;
+    private final @Nullable BroadcastGate broadcasts;
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
     private final CallRunner runner;
@@ -73,7 +75,9 @@ final class CallWindow {
             RangeCache cache,
             @Nullable RangeTimers timers,
             RangeKeys keys,
-            UndeclaredStates.OfRange undeclared) {
+            UndeclaredStates.OfRange undeclared,
+            @Nullable BroadcastGate broadcasts) {
+        this.broadcasts = broadcasts;
         this.undeclared = undeclared;
         this.partition = input.range().partition();
         this.running = workshop.running();
@@ -325,6 +329,9 @@ final class CallWindow {
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
             long wallMillis = timers == null ? 0 : timers.nowMillis();
             input.lookAhead((batch, index, watermark, awaitsJudgement) -> {
+                if (broadcasts != null && !broadcasts.admitsEvent(batch.readNanos())) {
+                    return false;
+                }
                 CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(key, batch, index, watermark, wallMillis);

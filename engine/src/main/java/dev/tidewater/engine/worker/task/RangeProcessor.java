@@ -25,6 +25,7 @@ import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -79,6 +80,7 @@ public final class RangeProcessor {
     private final @Nullable RangeTimers timers;
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
+    private final @Nullable BroadcastGate broadcasts;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -118,7 +120,8 @@ public final class RangeProcessor {
         this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
-        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
+        this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
+        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.verdicts = new Verdicts(workshop, partition);
@@ -359,6 +362,9 @@ public final class RangeProcessor {
         if (join != null && (input.isEmpty() ? join.holdsEvents() : headAwaitsTable())) {
             return Optional.of(Wait.TABLE);
         }
+        if (broadcasts != null && (!input.isEmpty() || hasTimerDue()) && awaitsBroadcasts(input.isEmpty())) {
+            return Optional.of(Wait.TABLE);
+        }
         if (!input.isEmpty()) {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
@@ -383,6 +389,13 @@ public final class RangeProcessor {
         return join != null && join.keepsHeadWaiting(loop.nanos(), workshop.inputs());
     }
 
+    private boolean awaitsBroadcasts(boolean forTimer) {
+        return broadcasts != null
+                && !(forTimer
+                        ? broadcasts.admitsTimer(loop.nanos())
+                        : broadcasts.admitsEvent(input.headBatch().readNanos()));
+    }
+
     private long position() {
         return stopped ? stopOffset : input.position();
     }
@@ -403,7 +416,7 @@ public final class RangeProcessor {
             boolean timersFirst = timers != null
                     && timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
                     && timers.mayBeDue(window.watermark(), nowMillis);
-            if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
+            if ((!timersFirst && (input.isEmpty() || headAwaitsTable())) || awaitsBroadcasts(timersFirst)) {
                 break;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.

@@ -109,6 +109,7 @@ public final class Cluster {
         job.stages().stream()
                 .filter(stage -> !stage.isInternal())
                 .forEach(stage -> kafka.grow(stage.input(), scenario.partitions()));
+        job.broadcastTables().forEach(table -> kafka.grow(table.topic(), 1));
         TOPICS.outputsOf(job).forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
         if (scenario.outputClockLagMillis() > 0) {
             job.outputTopics().stream()

@@ -1,0 +1,61 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.problem.Problem;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One term's copies of all the job's broadcast tables. A spare keeps them too, so that a move does not wait for a load. */
+public final class BroadcastCopies {
+    public static final BroadcastCopies NONE = new BroadcastCopies(Map.of());
+
+    private final Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies;
+
+    private BroadcastCopies(Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies) {
+        this.copies = copies;
+    }
+
+    /** @param wake is run when a range that waits may go on */
+    public static BroadcastCopies of(Job job, Ports ports, Runnable wake) {
+        Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies = new LinkedHashMap<>();
+        job.broadcastTables().forEach(table -> copies.put(table, new TableCopy<>(table, ports, wake)));
+        return new BroadcastCopies(copies);
+    }
+
+    public void start() {
+        copies.values().forEach(TableCopy::start);
+    }
+
+    /** For a range that begins now. Null if its stage reads no broadcast table. */
+    public @Nullable BroadcastGate newGate(Stage<?, ?> stage, long nowNanos) {
+        List<TableCopy<?, ?>> read = stage.broadcastTables().stream()
+                .<TableCopy<?, ?>>map(copies::get)
+                .toList();
+        return read.isEmpty() ? null : new BroadcastGate(read, nowNanos);
+    }
+
+    /** @param onRefusal is given each exception before it is thrown. None is the fault of the call's event */
+    @SuppressWarnings("unchecked") // Each copy is kept under its own table.
+    public <K, V> BroadcastTable.Rows<K, V> rows(
+            BroadcastTable<K, V> table, Stage<?, ?> stage, Consumer<RuntimeException> onRefusal) {
+        TableCopy<K, V> copy = (TableCopy<K, V>) copies.get(table);
+        if (copy == null || !stage.broadcastTables().contains(table)) {
+            RuntimeException refusal =
+                    new IllegalStateException("stage " + stage.name() + " looks at the broadcast table " + table.topic()
+                            + ", but does not name that very object in readingBroadcast(...)");
+            onRefusal.accept(refusal);
+            throw refusal;
+        }
+        return copy.rows(onRefusal);
+    }
+
+    public List<Problem> problems() {
+        return copies.values().stream().flatMap(copy -> copy.problem().stream()).toList();
+    }
+}
