@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -54,20 +56,28 @@ class BillingIT {
 
     @Test
     void everyCustomersInvoicesAddUpToTheUsageAtThePriceOfItsTime() throws Exception {
-        try (TestCluster cluster = new TestCluster(directory)) {
-            cluster.upCold(
-                            "--job=billing",
-                            "--workers=0",
-                            "--spares=3",
-                            "--partitions=2",
+        try (TestCluster host = new TestCluster(directory.resolve("kafka"));
+                TestCluster cluster = new TestCluster(directory.resolve("job"))) {
+            host.upCold(
+                            "--job=balances",
+                            "--workers=1",
+                            "--spares=0",
+                            "--partitions=1",
                             "--worker-heap=256m",
                             "--unflushed")
                     .succeeds();
-            StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+            StockKafka kafka = new StockKafka(host.status().bootstrap());
+            host.kill("w1");
+            writeCustomers(kafka);
+            cluster.upCold(
+                            "--job=billing",
+                            "--bootstrap=" + kafka.bootstrap(),
+                            "--workers=1",
+                            "--spares=2",
+                            "--partitions=2",
+                            "--worker-heap=256m")
+                    .succeeds();
             try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
-                sendCustomers(producer);
-                producer.flush();
-                cluster.run("rescale", 1, "--wait").succeeds();
                 sendDays(producer, 35);
                 cluster.run("rescale", 3).succeeds();
                 sendDays(producer, 30);
@@ -95,13 +105,25 @@ class BillingIT {
         }
     }
 
-    /** Their stamps are old, so they would be late once a worker had found the table idle. */
+    /** Their stamps are old, so they would be late in a job that had begun. */
+    private static void writeCustomers(StockKafka kafka) throws Exception {
+        try (Admin admin = kafka.admin();
+                KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+            Map<String, String> settings = Map.of("message.timestamp.after.max.ms", "120000", "retention.ms", "-1");
+            admin.createTopics(List.of(new NewTopic(Billing.CUSTOMERS, 2, (short) 1).configs(settings)))
+                    .all()
+                    .get();
+            sendCustomers(producer);
+        }
+    }
+
     private static void sendCustomers(KafkaProducer<byte[], byte[]> producer) {
         for (int customer = 0; customer < CUSTOMERS; customer++) {
             byte[] row = JsonCodec.of(Customer.class).encode(new Customer("r" + customer % 3, "basic"));
             producer.send(new ProducerRecord<>(Billing.CUSTOMERS, null, 0L, Codecs.STRING.encode("c" + customer), row));
         }
-        producer.send(new ProducerRecord<byte[], byte[]>(Billing.CUSTOMERS, null, ERASED_MILLIS, Codecs.STRING.encode(ERASED), null));
+        producer.send(new ProducerRecord<byte[], byte[]>(
+                Billing.CUSTOMERS, null, ERASED_MILLIS, Codecs.STRING.encode(ERASED), null));
     }
 
     /** Each day's price is acknowledged just before that day's usage is sent. */

@@ -15,6 +15,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,35 @@ class BroadcastFaultsTest extends StagedCounts {
 
         assertThat(counts()).hasSize(events).doesNotContain(-1L);
         assertThat(problems()).isEmpty();
+    }
+
+    /** A new owner's calls wait for state, so it starts later events ahead, up to those that the table is not yet confirmed for. */
+    @Test
+    void eventsThatAreStartedAheadOfTheirTurnAreNeitherLostNorShownAnOldTable() {
+        cluster.ensureWorkers(2);
+        int keys = 3_000;
+        IntStream.range(0, keys).forEach(key -> send("k" + key, "0"));
+        pass(10);
+        restart(cluster.workers());
+        Runnable mend = () -> {};
+        for (int version = 1; version <= keys; version++) {
+            if (version % 20 == 10) {
+                mend = cluster.kafka().takeOffline(VERSIONS.topic());
+            } else if (version % 20 == 0) {
+                mend.run();
+            }
+            write(0, version);
+            send("k" + version % keys, "" + version);
+            if (version % 300 == 0) {
+                cluster.ensureWorkers(2);
+                operator.client().command(new Command.Rescale(1 + version / 300 % 2), _ -> {});
+            }
+            world.timeline().runFor(3 * MILLIS);
+        }
+        pass(30);
+
+        assertThat(counts().size()).isEqualTo(2 * keys);
+        assertThat(counts()).doesNotContain(-1L);
     }
 
     @Test

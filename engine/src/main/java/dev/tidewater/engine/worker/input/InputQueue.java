@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The records that one range has read and not yet processed, without other ranges' keys. */
@@ -352,10 +353,13 @@ public final class InputQueue {
         return problem.or(() -> idleProblem).or(() -> rule == null ? Optional.empty() : rule.problem(topic()));
     }
 
-    /** Shows each record once, in order, with the watermark that it will have at the head. */
-    public void lookAhead(Lookout lookout) {
+    /** Shows each record once, in order, with the watermark that it will have at the head. It stops before a batch that is not ready. */
+    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
         for (Share share : shares) {
             share.seen = Math.max(share.seen, share.taken);
+            if (share.seen < share.count && !isReady.test(share.batch)) {
+                return;
+            }
             while (share.seen < share.count) {
                 int next = share.seen++;
                 Watermark watermark = share.before == null ? readWatermark : share.before[next];

@@ -328,10 +328,7 @@ final class CallWindow {
         long before = calls.lastEventOffset();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
             long wallMillis = timers == null ? 0 : timers.nowMillis();
-            input.lookAhead((batch, index, watermark, awaitsJudgement) -> {
-                if (broadcasts != null && !broadcasts.admitsEvent(batch.readNanos())) {
-                    return false;
-                }
+            input.lookAhead(this::isAdmitted, (batch, index, watermark, awaitsJudgement) -> {
                 CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(key, batch, index, watermark, wallMillis);
@@ -344,6 +341,10 @@ final class CallWindow {
             });
         }
         return calls.lastEventOffset() != before;
+    }
+
+    private boolean isAdmitted(InputBatch batch) {
+        return broadcasts == null || broadcasts.admitsEvent(batch.readNanos());
     }
 
     /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */

@@ -219,7 +219,7 @@ class LazyWatermarkTest {
                         .as(run)
                         .isEqualTo(!queue.isEmpty() && expected[at + 1] > expected[at]);
             case 4 ->
-                queue.lookAhead((batch, index, before, _) -> {
+                queue.lookAhead(_ -> true, (batch, index, before, _) -> {
                     int offset = (int) batch.records().offsets()[index];
                     long own = log.get(offset).millis();
                     assertThat(before.hasReached(own)).as(run).isEqualTo(own <= expected[offset]);
