@@ -1,8 +1,10 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -132,15 +135,17 @@ final class UpCommand implements Runnable {
         // Nodes would wait for these to come up. Somebody who has just named them wants to hear that they are not.
         blueprint
                 .bootstrap()
-                .ifPresent(kafka -> Services.requireKafka(
-                        blueprint.security().accessTo(kafka),
-                        loaded.name(),
-                        definition,
-                        blueprint.partitions(),
-                        blueprint.replicas()));
+                .ifPresent(kafka -> prepareTopics(blueprint.security().accessTo(kafka), loaded, blueprint));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
         output.print(status, () -> describe(status, definition));
+    }
+
+    private void prepareTopics(KafkaAccess kafka, LoadedJob loaded, Blueprint blueprint) {
+        List<String> notes = Services.requireKafka(
+                kafka, loaded.topics(), loaded.job(), blueprint.partitions(), blueprint.replicas());
+        Stream.concat(notes.stream(), OutputChanges.find(kafka.clientConfig(), loaded.topics(), loaded.job()).stream())
+                .forEach(note -> output.remarks().println("Note: " + note));
     }
 
     /** On somebody's own Kafka a missing input is likely to be misspelt, and the job would wait on an empty topic for ever. */
@@ -240,6 +245,10 @@ final class UpCommand implements Runnable {
         if (!old.job().name().equals(now.job().name())
                 || !old.job().provider().equals(now.job().provider())) {
             throw differs("runs the job " + old.job().name().orElseThrow());
+        }
+        String prefix = old.job().topicPrefix().orElse(Topics.USUAL_PREFIX);
+        if (!prefix.equals(now.job().topicPrefix().orElse(Topics.USUAL_PREFIX))) {
+            throw differs("has the topic prefix '" + prefix + "'");
         }
         if (old.bootstrap().isPresent() != now.bootstrap().isPresent()) {
             throw differs("runs its own Kafka");
