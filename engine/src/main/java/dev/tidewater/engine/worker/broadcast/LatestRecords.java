@@ -58,7 +58,7 @@ final class LatestRecords<K, V> {
         }
 
         private long bytes() {
-            return BYTES_PER_ROW + keyBytes.length + (valueBytes == null ? 0 : valueBytes.length);
+            return (long) BYTES_PER_ROW + keyBytes.length + (valueBytes == null ? 0 : valueBytes.length);
         }
     }
 
