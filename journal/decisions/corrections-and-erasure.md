@@ -17,6 +17,17 @@ The window's cell now says whether it has closed.
 
 A window of the calendar is stored under its first day, and not under its first millisecond. New rules for a zone move the millisecond, and the window's timer would then find no cell.
 
+## Cost
+These are microseconds of the engine's thread for each event, in the test kit: a backlog of 200,000 events over 1,000 keys, three runs each after one to warm up, on a busy machine.
+
+| counting in | runs |
+| --- | --- |
+| a tumbling window | 1.9, 2.2, 3.0 |
+| months with updates | 4.0, 6.0, 2.5 |
+| the same behind `erasedBy`, with a timestamp of its own for each event | 30, 31, 27 |
+
+The last has a second stage, and stores each record with a timer.
+
 ## When an erasure takes effect
 - **When it arrives.** After an outage the tombstone can overtake a month of usage. The job would lose an invoice that was due before the erasure, and then build new state from the rest.
 - **By a command to the key's owner.** That has the same race with a backlog, and a job that starts from a savepoint would forget it.

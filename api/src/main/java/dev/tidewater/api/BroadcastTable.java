@@ -12,7 +12,7 @@ import java.util.Optional;
  * back to an older table, even if the key moves. Declare a table once, as a constant, and name it in {@link Stage.Builder#readingBroadcast}.
  */
 public record BroadcastTable<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-    /** The table at one moment, for use within one call. Calls share the keys and values, so they must not be changed. */
+    /** The table, for use within one call. It may change while that call waits for state or a service. Calls share the keys and values, so they must not be changed. */
     public interface Rows<K, V> {
         Optional<V> get(K key);
 

@@ -89,6 +89,21 @@ class BroadcastTest {
     }
 
     @Test
+    void aKeyThatCannotBeReadDoesNoHarmOnceItIsDeleted() {
+        BroadcastTable<Long, String> names = new BroadcastTable<>("names", Codecs.LONG, Codecs.STRING);
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(Rig.topic("left"))
+                        .mapWithRows(names, (_, rows) -> rows.entries().toString())
+                        .to(OUT));
+        rig.harness.input("names", Codecs.LONG, Codecs.STRING).send(1L, "one");
+
+        rig.send("left", "ann", "", 0).send("names", "no number", "x", 0).send("names", "no number", null, 0);
+
+        assertThat(rig.send("left", "ann", "", 0).results()).containsExactly("ann [1=one]", "ann [1=one]");
+    }
+
+    @Test
     void aTableThatTheStageDoesNotNameIsRefused() {
         Rig rig = new Rig(
                 Disruption.NONE,

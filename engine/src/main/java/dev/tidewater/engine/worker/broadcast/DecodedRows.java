@@ -4,7 +4,9 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.engine.worker.broadcast.LatestRecords.Row;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,30 +16,37 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A broadcast table at one moment. It never changes, so a call that is parked can go on with it. The job's codecs run only within the
- * job's calls: those of the keys when it is made, and a value's when that is asked for.
+ * A broadcast table by its decoded keys. The job's codecs run only within the job's calls: a key's when a call first finds its record,
+ * and a value's when that is asked for.
  */
 final class DecodedRows<K, V> {
+    /** Beyond this it forgets the changes and begins again, so a table that no call looks at takes no more memory. */
+    private static final int MAX_PENDING_BYTES = 4 << 20;
+
     private final BroadcastTable<K, V> table;
+    private final List<LatestRecords<K, V>> partitions;
     private final Map<ByteBuffer, Row<K, V>> byKey = new HashMap<>();
+    private final Deque<Row<K, V>> pending = new ArrayDeque<>();
+    private long pendingBytes;
+    private boolean isIndexed;
     private @Nullable List<Map.Entry<K, V>> entries;
 
-    /** If a key is in several partitions, as after the topic has grown, its record with the latest timestamp counts. */
-    DecodedRows(
-            BroadcastTable<K, V> table, List<LatestRecords<K, V>> partitions, Consumer<RuntimeException> onRefusal) {
+    DecodedRows(BroadcastTable<K, V> table, List<LatestRecords<K, V>> partitions) {
         this.table = table;
-        for (LatestRecords<K, V> partition : partitions) {
-            for (Row<K, V> row : partition.rows()) {
-                lookupBytesOf(row, onRefusal)
-                        .ifPresent(key -> byKey.merge(
-                                ByteBuffer.wrap(key),
-                                row,
-                                (one, other) -> one.timestampMillis > other.timestampMillis ? one : other));
-            }
+        this.partitions = partitions;
+    }
+
+    /** Is told of each record that a partition has taken. */
+    void onChanged(Row<K, V> row) {
+        if (isIndexed) {
+            pending.add(row);
+            pendingBytes += row.bytes();
+            isIndexed = pendingBytes <= MAX_PENDING_BYTES;
         }
     }
 
     BroadcastTable.Rows<K, V> forCall(Consumer<RuntimeException> onRefusal) {
+        catchUp(onRefusal);
         return new BroadcastTable.Rows<>() {
             @Override
             public Optional<V> get(K key) {
@@ -61,6 +70,45 @@ final class DecodedRows<K, V> {
                 return entries;
             }
         };
+    }
+
+    /** If a key cannot be read, the next call begins again, since a tombstone may have come for it. */
+    private void catchUp(Consumer<RuntimeException> onRefusal) {
+        if (isIndexed && pending.isEmpty()) {
+            return;
+        }
+        boolean wasIndexed = isIndexed;
+        isIndexed = false;
+        entries = null;
+        if (wasIndexed) {
+            pending.forEach(row -> index(row, onRefusal));
+        } else {
+            byKey.clear();
+            partitions.forEach(partition -> partition.rows().forEach(row -> index(row, onRefusal)));
+        }
+        pending.clear();
+        pendingBytes = 0;
+        isIndexed = true;
+    }
+
+    /** If a key is in several partitions, as after the topic has grown, its record with the latest timestamp counts. */
+    private void index(Row<K, V> changed, Consumer<RuntimeException> onRefusal) {
+        Row<K, V> latest = partitions.stream()
+                .flatMap(partition -> partition.find(changed.keyBytes).stream())
+                .reduce(DecodedRows::later)
+                .orElseGet(changed::asTombstone);
+        lookupBytesOf(latest, onRefusal)
+                .ifPresent(key -> byKey.compute(ByteBuffer.wrap(key), (_, known) -> {
+                    // Two senders may write one key in different bytes.
+                    Row<K, V> row = known != null && !Arrays.equals(known.keyBytes, latest.keyBytes)
+                            ? later(known, latest)
+                            : latest;
+                    return row.isTombstone() && partitions.size() == 1 ? null : row;
+                }));
+    }
+
+    private static <K, V> Row<K, V> later(Row<K, V> one, Row<K, V> other) {
+        return one.timestampMillis > other.timestampMillis ? one : other;
     }
 
     /** A tombstone is the way to be rid of a key that cannot be read, so it must not be refused itself. */

@@ -31,6 +31,10 @@ final class LatestRecords<K, V> {
             this.offset = offset;
         }
 
+        Row<K, V> asTombstone() {
+            return new Row<>(keyBytes, null, timestampMillis, offset);
+        }
+
         boolean isTombstone() {
             return valueBytes == null;
         }
@@ -57,7 +61,7 @@ final class LatestRecords<K, V> {
             return Optional.ofNullable(value);
         }
 
-        private long bytes() {
+        long bytes() {
             return (long) BYTES_PER_ROW + keyBytes.length + (valueBytes == null ? 0 : valueBytes.length);
         }
     }
@@ -71,11 +75,8 @@ final class LatestRecords<K, V> {
         this.keepsTombstones = keepsTombstones;
     }
 
-    /** A record with no key is no row, and a compacted topic takes none. */
-    void apply(Records records, int index) {
-        if (records.keyLengths()[index] < 0) {
-            return;
-        }
+    /** @param index of a record that has a key */
+    Row<K, V> apply(Records records, int index) {
         byte[] key = copy(records, records.keyStarts()[index], records.keyLengths()[index]);
         int length = records.valueLengths()[index];
         byte[] value = length < 0 ? null : copy(records, records.valueStarts()[index], length);
@@ -83,6 +84,11 @@ final class LatestRecords<K, V> {
         boolean isKept = keepsTombstones || !row.isTombstone();
         Row<K, V> replaced = isKept ? byKey.put(key, row) : byKey.remove(key);
         bytes += (isKept ? row.bytes() : 0) - (replaced == null ? 0 : replaced.bytes());
+        return row;
+    }
+
+    Optional<Row<K, V>> find(byte[] key) {
+        return Optional.ofNullable(byKey.get(key));
     }
 
     Collection<Row<K, V>> rows() {

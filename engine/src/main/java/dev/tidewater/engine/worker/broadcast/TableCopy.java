@@ -84,10 +84,6 @@ final class TableCopy<K, V> {
             onRefusal.accept(refusal);
             throw refusal;
         }
-        if (load.decoded == null) {
-            load.decoded = new DecodedRows<>(
-                    table, load.readers.stream().map(reader -> reader.latest).toList(), onRefusal);
-        }
         return load.decoded.forCall(onRefusal);
     }
 
@@ -103,6 +99,7 @@ final class TableCopy<K, V> {
     private final class Load {
         private final Log.TopicInfo topic;
         private final List<Reader> readers;
+        private final DecodedRows<K, V> decoded;
         private final Backoff confirming = new Backoff(ports.loop());
         private long confirmedNanos = Long.MIN_VALUE;
         private long caughtUpNanos = Long.MIN_VALUE;
@@ -112,13 +109,14 @@ final class TableCopy<K, V> {
         private List<Log.Extent> ends = List.of();
 
         private long askedNanos;
-        private @Nullable DecodedRows<K, V> decoded;
 
         Load(Log.TopicInfo topic) {
             this.topic = topic;
             this.readers = IntStream.range(0, topic.partitions())
                     .mapToObj(index -> new Reader(this, new Partition(table.topic(), index, topic.id())))
                     .toList();
+            this.decoded = new DecodedRows<>(
+                    table, readers.stream().map(reader -> reader.latest).toList());
         }
 
         void start() {
@@ -146,8 +144,7 @@ final class TableCopy<K, V> {
             }
         }
 
-        void onRead(boolean hasChanged) {
-            decoded = hasChanged ? null : decoded;
+        void onRead() {
             if (readers.stream().mapToLong(reader -> reader.latest.bytes()).sum() > MAX_BYTES) {
                 giveUp("its rows take over " + (MAX_BYTES >> 20)
                         + " MiB; delete some, or read it with table(...) and join");
@@ -265,10 +262,13 @@ final class TableCopy<K, V> {
             backoff.succeeded();
             heardMillis = ports.loop().wallMillis();
             for (int index = 0; index < records.count(); index++) {
-                latest.apply(records, index);
+                // A record with no key is no row, and a compacted topic takes none.
+                if (records.keyLengths()[index] >= 0) {
+                    owner.decoded.onChanged(latest.apply(records, index));
+                }
             }
             offset = records.nextOffset();
-            owner.onRead(records.count() > 0);
+            owner.onRead();
             if (owner.isCurrent()) {
                 read();
             }
