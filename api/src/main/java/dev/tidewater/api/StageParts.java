@@ -46,6 +46,8 @@ final class StageParts<K, V> implements Cloneable {
     @Nullable
     String deadLetterTopic;
 
+    List<Resource> resources = List.of();
+
     OnFailure onFailure = OnFailure.HOLD;
     boolean warmsUp = true;
 

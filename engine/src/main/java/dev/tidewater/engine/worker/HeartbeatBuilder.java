@@ -100,7 +100,8 @@ final class HeartbeatBuilder {
                 report(Optional.empty(), List.of(), Optional.empty(), List.of()),
                 behindMillis(),
                 sampler.latency(),
-                sampler.commitLatency());
+                sampler.commitLatency(),
+                facilities.tally().committedMetrics.copy());
     }
 
     private long waitNanos() {
