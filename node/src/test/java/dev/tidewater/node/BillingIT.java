@@ -73,13 +73,13 @@ class BillingIT {
                             "--job=billing",
                             "--bootstrap=" + kafka.bootstrap(),
                             "--workers=1",
-                            "--spares=2",
+                            "--spares=1",
                             "--partitions=2",
                             "--worker-heap=256m")
                     .succeeds();
             try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
                 sendDays(producer, 35);
-                cluster.run("rescale", 3).succeeds();
+                cluster.run("rescale", 2).succeeds();
                 sendDays(producer, 30);
                 cluster.awaitStatus(status -> status.plan().finished());
                 sendDays(producer, 25);
