@@ -92,7 +92,13 @@ public final class ByteWriter {
         return alike;
     }
 
-    private void reserve(int more) {
+    /** Takes in bytes that the caller has put into the room that it {@linkplain #reserve reserved}. */
+    public void advance(int length) {
+        size += length;
+    }
+
+    /** Makes room in the {@linkplain #array array} for so many more bytes. */
+    public void reserve(int more) {
         if (more > bytes.length - size) {
             bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
         }

@@ -239,12 +239,26 @@ public final class CellReader {
         return same;
     }
 
-    /** Whether the cells that follow begin with all the names that follow in another reader. It moves both. */
-    public boolean beginsWithNamesOf(CellReader other) {
-        while (other.next()) {
-            if (!next() || compareTo(other) != 0) {
+    /** Whether some encoded cells begin with all the names of others, spelt in the same way. */
+    public static boolean beginsWithNames(
+            byte[] cells, int start, int length, byte[] others, int othersStart, int othersLength) {
+        ByteReader mine = new ByteReader(cells, start, length);
+        ByteReader theirs = new ByteReader(others, othersStart, othersLength);
+        while (theirs.remaining() > 0) {
+            if (mine.remaining() == 0 || mine.readVarInt() != theirs.readVarInt()) {
                 return false;
             }
+            int suffix = theirs.readVarInt();
+            if (mine.readVarInt() != suffix) {
+                return false;
+            }
+            int at = mine.skip(suffix);
+            int otherAt = theirs.skip(suffix);
+            if (!Arrays.equals(cells, at, at + suffix, others, otherAt, otherAt + suffix)) {
+                return false;
+            }
+            mine.skip(Math.max(mine.readVarInt() - 1, 0));
+            theirs.skip(Math.max(theirs.readVarInt() - 1, 0));
         }
         return true;
     }

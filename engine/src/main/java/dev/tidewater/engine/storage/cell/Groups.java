@@ -51,6 +51,15 @@ public final class Groups {
         return true;
     }
 
+    /**
+     * Whether its cells begin with all the names of another group, so that they overwrite all of that. Names are compared as they are
+     * encoded, and a group that spells them otherwise only seems to differ.
+     */
+    public boolean beginsWithNamesOf(Groups other) {
+        return CellReader.beginsWithNames(
+                array(), cellsStart, cellsLength, other.array(), other.cellsStart, other.cellsLength);
+    }
+
     public byte[] array() {
         return in.array();
     }

@@ -33,12 +33,15 @@ final class BlockFormat {
 
     /** Appends nothing and returns false if less than a quarter is saved, which would not pay for slower reads. */
     static boolean writeCompressed(ByteWriter content, ByteWriter out, String id, long position) {
-        byte[] compressed = CODEC.fastCompressor().compress(content.array(), 0, content.size());
-        if (compressed.length > content.size() - content.size() / 4) {
+        int start = out.size();
+        int room = CODEC.fastCompressor().maxCompressedLength(content.size());
+        out.writeByte(LZ4).writeVarLong(content.size()).reserve(room);
+        int length = CODEC.fastCompressor().compress(content.array(), 0, content.size(), out.array(), out.size(), room);
+        if (length > content.size() - content.size() / 4) {
+            out.truncate(start);
             return false;
         }
-        int start = out.size();
-        out.writeByte(LZ4).writeVarLong(content.size()).write(compressed);
+        out.advance(length);
         out.writeInt(checksum(id, position, out.array(), start, out.size() - start));
         return true;
     }

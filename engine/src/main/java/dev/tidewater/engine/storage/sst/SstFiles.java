@@ -66,7 +66,23 @@ public final class SstFiles {
                 family,
                 slice,
                 SstWriter.Filter.of(false),
-                out -> new SstFlush(sections, family, slice).writeTo(out));
+                out -> new SstFlush(sections, slice).writeTo(out));
+    }
+
+    /** As {@link #fold}, for both families of the state in one pass. It returns the runs that have cells. */
+    public List<SstFile> foldState(String valuesName, String entriesName, Slice slice, List<byte[]> sections)
+            throws IOException {
+        List<SstFile> runs = new ArrayList<>(2);
+        SstWriter.Filter filter = SstWriter.Filter.of(false);
+        Content both = entries -> write(
+                        valuesName,
+                        ColumnFamily.VALUES,
+                        slice,
+                        filter,
+                        values -> new SstFlush(sections, slice).writeTo(values, entries))
+                .ifPresent(runs::add);
+        write(entriesName, ColumnFamily.ENTRIES, slice, filter, both).ifPresent(runs::add);
+        return runs;
     }
 
     /**

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Sorts the groups of some sections by key, without moving their bytes, and writes them as a run. */
+/** Sorts the groups of some sections by key, without moving their bytes, and writes them as a run of each family. */
 final class SstFlush {
     private interface OfKey {
         void take(Key key, List<OneGroup> groups) throws IOException;
@@ -39,29 +39,19 @@ final class SstFlush {
     /** Only keeps the compiler from dropping the reads that {@link #touch} makes. */
     int touched;
 
-    SstFlush(List<byte[]> oldestFirst, ColumnFamily family, Slice slice) {
+    SstFlush(List<byte[]> oldestFirst, Slice slice) {
         sections = List.copyOf(oldestFirst);
         Groups group = new Groups();
-        CellReader cell = new CellReader();
         for (int section = 0; section < sections.size(); section++) {
             byte[] bytes = sections.get(section);
             group.reset(bytes, 0, bytes.length);
             for (int offset = 0; group.next(); offset = group.cellsStart() + group.cellsLength()) {
-                if (slice.contains(group.hash()) && holds(group, family, cell)) {
+                if (slice.contains(group.hash())) {
                     add(group.hash(), section, offset);
                 }
             }
         }
         Arrays.sort(order, 0, count);
-    }
-
-    private static boolean holds(Groups group, ColumnFamily family, CellReader cell) {
-        for (cell.reset(group); cell.next(); ) {
-            if (family.holds(cell)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void add(int hash, int section, int offset) {
@@ -74,8 +64,14 @@ final class SstFlush {
         count++;
     }
 
-    void writeTo(SstWriter out) throws IOException {
-        OfKey write = (key, groups) -> out.write(key, withoutOverwritten(groups));
+    /** Each writer takes the cells of its own family. */
+    void writeTo(SstWriter... writers) throws IOException {
+        OfKey write = (key, groups) -> {
+            List<OneGroup> live = withoutOverwritten(groups);
+            for (SstWriter out : writers) {
+                out.write(key, live);
+            }
+        };
         int next = 0;
         while (next < count) {
             int first = next;
@@ -88,9 +84,9 @@ final class SstFlush {
 
     /** A key mostly writes the same cells again and again, and then its last group needs no merge with the others. */
     private static List<OneGroup> withoutOverwritten(List<OneGroup> oldestFirst) {
-        OneGroup last = oldestFirst.getLast();
+        Groups last = oldestFirst.getLast().group;
         int first = 0;
-        while (first < oldestFirst.size() - 1 && last.overwrites(oldestFirst.get(first))) {
+        while (first < oldestFirst.size() - 1 && last.beginsWithNamesOf(oldestFirst.get(first).group)) {
             first++;
         }
         return first == 0 ? oldestFirst : oldestFirst.subList(first, oldestFirst.size());
@@ -168,9 +164,11 @@ final class SstFlush {
 
     /** Nearly always one key, but hashes do collide. */
     private static void forEachKey(List<OneGroup> groups, OfKey action) throws IOException {
-        if (groups.size() > 1) {
-            groups.sort((left, right) -> Key.compare(left.group, right.group));
+        if (areOfOneKey(groups)) {
+            action.take(Key.of(groups.getFirst().group), groups);
+            return;
         }
+        groups.sort((left, right) -> Key.compare(left.group, right.group));
         int next = 0;
         while (next < groups.size()) {
             int first = next++;
@@ -182,6 +180,15 @@ final class SstFlush {
         }
     }
 
+    private static boolean areOfOneKey(List<OneGroup> groups) {
+        for (int i = 1; i < groups.size(); i++) {
+            if (Key.compare(groups.getFirst().group, groups.get(i).group) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static long pair(int high, int low) {
         return ((long) high << Integer.SIZE) | low;
     }
@@ -191,10 +198,6 @@ final class SstFlush {
     }
 
     private static final class OneGroup extends CellSource {
-        boolean overwrites(OneGroup older) {
-            return cell.reset(group).beginsWithNamesOf(older.cell.reset(older.group));
-        }
-
         @Override
         boolean nextGroup() {
             return false;

@@ -74,7 +74,7 @@ final class SstWriter {
 
     private void copy(CellSource source) throws IOException {
         do {
-            if (source.group.cellsLength() > blockBytes || holdsUnwanted(source)) {
+            if (source.group.cellsLength() > blockBytes || mayHoldUnwanted(source)) {
                 for (source.enterGroup(); source.cell.next(); ) {
                     add(source.cell);
                 }
@@ -85,9 +85,10 @@ final class SstWriter {
         } while (source.nextGroup());
     }
 
-    private boolean holdsUnwanted(CellSource source) {
-        if (!filter.dropsDeletions() && source.isOfOneFamily()) {
-            return false;
+    private boolean mayHoldUnwanted(CellSource source) {
+        if (!filter.dropsDeletions()) {
+            // Copying a flushed group's few cells costs no more than looking at them.
+            return !source.isOfOneFamily();
         }
         for (source.enterGroup(); source.cell.next(); ) {
             if (isUnwanted(source.cell)) {

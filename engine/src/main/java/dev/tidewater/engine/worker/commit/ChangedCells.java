@@ -26,8 +26,6 @@ public final class ChangedCells {
     private final CommitDraft draft;
     private final List<CachedKey> holders = new ArrayList<>();
     private final Groups oldGroup = new Groups();
-    private final CellReader oldCell = new CellReader();
-    private final CellReader newCell = new CellReader();
     private ByteWriter groups = new ByteWriter(256);
     private CellWriter cells = new CellWriter();
     private boolean hasLargeGroup;
@@ -65,8 +63,6 @@ public final class ChangedCells {
             groups = new ByteWriter(256);
             cells = new CellWriter();
             oldGroup.reset(groups.array(), 0, 0);
-            oldCell.reset(groups.array(), 0, 0);
-            newCell.reset(groups.array(), 0, 0);
         }
         hasLargeGroup = false;
         return bytes;
@@ -96,6 +92,6 @@ public final class ChangedCells {
     private boolean isSuperseded(int position) {
         oldGroup.reset(groups.array(), position, groups.size() - position).next();
         return oldGroup.cellsLength() == cells.size()
-                && newCell.reset(cells.array(), 0, cells.size()).beginsWithNamesOf(oldCell.reset(oldGroup));
+                && CellReader.beginsWithNames(cells.array(), 0, cells.size(), groups.array(), oldGroup.cellsStart(), cells.size());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.lsm;
 
+import java.util.function.Supplier;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -119,7 +120,7 @@ public final class LsmMaintenance {
                     listener.onLineageChanged();
                 })
                 .onFailed(() -> foldInheritance(spans, kind, onReadable))
-                .write(recipeOf(spans));
+                .writeJointly(recipeOf(spans));
     }
 
     /** Replaces the oldest of the inherited spans with runs, so that they can leave memory before the others come. */
@@ -142,16 +143,16 @@ public final class LsmMaintenance {
                     then.run();
                 })
                 .onFailed(() -> foldOldestSpans(spans, kind, then))
-                .write(recipeOf(spans));
+                .writeJointly(recipeOf(spans));
     }
 
-    private SstDraft.Recipe recipeOf(List<Inherited> spans) {
-        return (name, family) -> shelf.files()
-                .fold(
-                        name,
-                        family,
-                        lineage.slice(),
-                        spans.stream().flatMap(LsmMaintenance::withinSlice).toList());
+    private SstDraft.JointRecipe recipeOf(List<Inherited> spans) {
+        return recipeOfSections(() -> spans.stream().flatMap(LsmMaintenance::withinSlice).toList());
+    }
+
+    /** For a draft of the state's families. The sections are asked for away from the loop. */
+    private SstDraft.JointRecipe recipeOfSections(Supplier<List<byte[]>> sections) {
+        return names -> shelf.files().foldState(names.get(0), names.get(1), lineage.slice(), sections.get());
     }
 
     /** When the oldest change that a snapshot could take was made. */
@@ -345,7 +346,7 @@ public final class LsmMaintenance {
         }
         asFlush(shelf.draft(ColumnFamily.ofState(), flush.kind, snapshotBackoff, () -> !frozen), flush)
                 .onFailed(() -> write(flush))
-                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), flush.sections));
+                .writeJointly(recipeOfSections(() -> flush.sections));
     }
 
     private SstDraft asFlush(SstDraft draft, Flush flush) {
