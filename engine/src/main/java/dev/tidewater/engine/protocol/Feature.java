@@ -46,6 +46,9 @@ public enum Feature {
     /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
     SCATTERED_NAMES(1),
 
+    /** A segment of an SST file has a filter of its map entries. */
+    ENTRY_FILTERS(1),
+
     /** A checkpoint lists its layers in a dense form. An older build would skip that, and take the range for empty. */
     PACKED_LAYERS(1),
 

@@ -56,7 +56,7 @@ abstract class StagedCounts {
         this(job, Settings.DEFAULTS);
     }
 
-    private StagedCounts(Job job, Settings settings) {
+    StagedCounts(Job job, Settings settings) {
         scenario = Scenario.ofFleet(1, settings);
         cluster = new Cluster(world, scenario, _ -> job);
         operator = new Operator(world, scenario, cluster, Optional::empty);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.sst;
 
+import java.util.Iterator;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -114,9 +115,25 @@ final class BlockCache {
                 oldest.used = false;
                 oldestFirst.add(oldest);
             } else {
-                entries.remove(oldest.place);
-                heldBytes.addAndGet(-oldest.bytes);
+                remove(oldest);
             }
+        }
+    }
+
+    /** Takes as long as there are entries. */
+    void removeAllOf(String run) {
+        for (Iterator<Entry> all = oldestFirst.iterator(); all.hasNext(); ) {
+            Entry entry = all.next();
+            if (entry.place.run().equals(run)) {
+                all.remove();
+                remove(entry);
+            }
+        }
+    }
+
+    private void remove(Entry entry) {
+        if (entries.remove(entry.place, entry)) {
+            heldBytes.addAndGet(-entry.bytes);
         }
     }
 

@@ -31,11 +31,13 @@ final class BlockWriter {
     private final String name;
     private final int blockBytes;
     private final long segmentBytes;
+    private final boolean filtersEntries;
 
     private final ByteWriter unwritten = new ByteWriter(4096);
     private final ByteWriter block = new ByteWriter(4096);
     private final BlockIndex.Builder blocks = new BlockIndex.Builder();
     private final BloomFilter.Builder filter = new BloomFilter.Builder();
+    private final EntryFilter.Builder entryFilter = new EntryFilter.Builder();
     private final BlockIndex.Builder segments = new BlockIndex.Builder();
     private final ByteWriter indexLengths = new ByteWriter(64);
     private final ByteWriter indexCopies = new ByteWriter(64);
@@ -61,7 +63,8 @@ final class BlockWriter {
     /** The state of this key that this segment's filter got last; empty if it has not got the key. */
     private final ByteWriter markedState = new ByteWriter(32);
 
-    BlockWriter(Disk disk, String name, int blockBytes) {
+    BlockWriter(Disk disk, String name, int blockBytes, boolean filtersEntries) {
+        this.filtersEntries = filtersEntries;
         this.disk = disk;
         this.name = name;
         this.blockBytes = blockBytes;
@@ -139,6 +142,9 @@ final class BlockWriter {
                 lastName.truncate(lastName.size() == 0 ? 0 : cells.sharedLength());
                 lastName.write(cells.name(), lastName.size(), cells.nameLength() - lastName.size());
             }
+            if (filtersEntries) {
+                entryFilter.add(keyMark, cells, markedState.size());
+            }
         }
         boundLastName(inDeletions);
     }
@@ -193,6 +199,7 @@ final class BlockWriter {
     private void endSegment() throws IOException {
         blocks.drainTo(block);
         filter.drainTo(block);
+        entryFilter.drainTo(block, segmentContentBytes);
         if (indexCopies.size() <= MAX_COPIED_INDEX_BYTES) {
             BlockFormat.writePlain(block, indexCopies, name, position());
         }

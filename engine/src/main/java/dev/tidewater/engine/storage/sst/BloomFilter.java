@@ -27,9 +27,9 @@ record BloomFilter(byte[] bits) {
         return HASHER.hashBytesToLong(key.bytes());
     }
 
-    /** The mark of one state of a key; the state is the first bytes of a cell's name. */
-    static long markOf(long keyMark, byte[] name, int stateLength) {
-        return HASHER.hashLongLongToLong(keyMark, HASHER.hashBytesToLong(name, 0, stateLength));
+    /** The mark of one state or one entry of a key, which is given by the first bytes of a cell's name. */
+    static long markOf(long keyMark, byte[] name, int length) {
+        return HASHER.hashLongLongToLong(keyMark, HASHER.hashBytesToLong(name, 0, length));
     }
 
     boolean mayHold(long mark) {
@@ -59,6 +59,14 @@ record BloomFilter(byte[] bits) {
             marks[count++] = mark;
         }
 
+        int count() {
+            return count;
+        }
+
+        void clear() {
+            count = 0;
+        }
+
         /** Writes the filter after its length, and starts an empty one. */
         void drainTo(ByteWriter out) {
             byte[] bits = new byte[Long.BYTES + count * BITS_PER_MARK / Byte.SIZE];
@@ -69,7 +77,7 @@ record BloomFilter(byte[] bits) {
                 }
             }
             out.writeSized(bits);
-            count = 0;
+            clear();
         }
     }
 }

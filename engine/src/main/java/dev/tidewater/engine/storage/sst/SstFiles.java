@@ -43,13 +43,26 @@ public final class SstFiles {
     private final int blockBytes;
     private final Copies copies;
     private final BlockCache cache;
+    private final BlockCache entryFilters;
+    private volatile boolean filtersEntries;
 
-    /** The cache holds roots, indexes, and data blocks that came from the store. */
+    /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again. */
     public SstFiles(Disk disk, ObjectStore store, int blockBytes, long cacheBytes) {
         this.disk = disk;
         this.blockBytes = blockBytes;
         this.copies = new Copies(disk, store);
         this.cache = new BlockCache(cacheBytes);
+        this.entryFilters = new BlockCache(cacheBytes);
+    }
+
+    /** Says whether the runs that it begins from now on have {@linkplain EntryFilter filters of entries}. */
+    public void filterEntries(boolean filters) {
+        filtersEntries = filters;
+    }
+
+    /** Whether memory alone shows that no layer has a map entry. */
+    public boolean isSurelyAbsent(List<SstView> layers, byte[] key, byte[] name) {
+        return new AbsenceCheck(cache, entryFilters).isAbsent(layers, key, name);
     }
 
     /**
@@ -271,6 +284,8 @@ public final class SstFiles {
     /** Stops reading a run from the disk. It does not delete the file. */
     public void forget(String name) {
         copies.forget(name);
+        // A filter that these pushed out would not be read again.
+        entryFilters.removeAllOf(name);
     }
 
     /** How many reads have gone to the store. */
@@ -287,7 +302,7 @@ public final class SstFiles {
             String name, ColumnFamily family, Slice slice, SstWriter.Filter filter, Content content)
             throws IOException {
         try {
-            BlockWriter file = new BlockWriter(disk, name, blockBytes);
+            BlockWriter file = new BlockWriter(disk, name, blockBytes, filtersEntries);
             content.writeTo(new SstWriter(file, family, blockBytes, filter));
             Optional<SstFile> run = file.finish(slice, family);
             run.ifPresent(_ -> copies.markLocal(name, Slice.ALL));
@@ -324,6 +339,6 @@ public final class SstFiles {
     }
 
     private SstReader readerOf(SstView layer, boolean nearby) {
-        return new SstReader(layer, copies, cache, nearby && !copies.isLocal(layer));
+        return new SstReader(layer, copies, cache, entryFilters, nearby && !copies.isLocal(layer));
     }
 }

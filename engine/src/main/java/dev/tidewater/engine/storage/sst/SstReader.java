@@ -28,6 +28,7 @@ final class SstReader {
     private final SstView layer;
     private final Copies copies;
     private final BlockCache cache;
+    private final BlockCache entryFilters;
     private final boolean cachedOnly;
     private @Nullable Root knownRoot;
     private @Nullable Index lastIndex;
@@ -36,7 +37,8 @@ final class SstReader {
     private List<Block> lastBlocks = List.of();
 
     /** @param cachedOnly whether to throw {@link NotCached} rather than read */
-    SstReader(SstView layer, Copies copies, BlockCache cache, boolean cachedOnly) {
+    SstReader(SstView layer, Copies copies, BlockCache cache, BlockCache entryFilters, boolean cachedOnly) {
+        this.entryFilters = entryFilters;
         this.layer = layer;
         this.copies = copies;
         this.cache = cache;
@@ -79,8 +81,7 @@ final class SstReader {
         List<Index> indexes = isLocal() ? List.of() : root.copiedIndexes(layer.run(), bytes);
         Parts needed = root.segments().partsOf(layer.slice());
         for (int segment = needed.from(); segment < Math.min(needed.until(), indexes.size()); segment++) {
-            Index index = indexes.get(segment);
-            cache.put(placeOf(root.indexOf(segment).position(), Index.class), index, index.memoryBytes());
+            keep(indexes.get(segment), root.indexOf(segment).position());
         }
         return root;
     }
@@ -90,12 +91,18 @@ final class SstReader {
     }
 
     private Index findIndex(Root root, int segment) throws IOException {
-        Place<Index> place = placeOf(root.indexOf(segment).position(), Index.class);
-        return cached(place, () -> {
-            Index index = uncachedIndex(root, segment);
-            cache.put(place, index, index.memoryBytes());
-            return index;
-        });
+        long position = root.indexOf(segment).position();
+        return cached(placeOf(position, Index.class), () -> keep(uncachedIndex(root, segment), position));
+    }
+
+    /** A filter of entries is several times the size of the rest. It is never read for its own sake, and never pushes an index out. */
+    private Index keep(Index index, long position) {
+        index.entries()
+                .ifPresent(filter -> entryFilters.put(
+                        placeOf(position, EntryFilter.class), filter, filter.marks().bits().length));
+        Index rest = index.withoutEntries();
+        cache.put(placeOf(position, Index.class), rest, rest.memoryBytes());
+        return rest;
     }
 
     Index uncachedIndex(Root root, int segment) throws IOException {

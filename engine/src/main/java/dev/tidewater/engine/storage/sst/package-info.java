@@ -7,7 +7,7 @@
  * </pre>
  *
  * <p>Data blocks hold groups in the order of (hash, key); a big key goes on over several groups and blocks. An index
- * says where its segment's blocks start, and has a filter. The root says where the segments start. So a cold read costs
+ * says where its segment's blocks start, and has a filter of its keys and perhaps one of its map entries. The root says where the segments start. So a cold read costs
  * a root, an index and a block however big the file is, and the keys of a slice lie in one stretch of it. Where indexes are small
  * the root repeats them, so that a read from the store costs only its block once the root is known.
  *

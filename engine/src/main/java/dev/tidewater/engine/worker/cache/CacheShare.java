@@ -3,21 +3,23 @@ package dev.tidewater.engine.worker.cache;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** One range's part of the {@link CacheBudget}: the memory that it uses, and those of its keys that are open and may be flattened. */
+/** One range's part of the {@link CacheBudget}: the memory that it uses, where its misses go, and those of its keys that are open and may be flattened. */
 final class CacheShare {
     /** For a key that is in no cache. */
-    static final CacheShare NONE = new CacheShare(new CacheBudget(1));
+    static final CacheShare NONE = new CacheShare(new CacheBudget(1), (_, _, _, _) -> {});
 
     static {
         NONE.close();
     }
 
     final CacheBudget memory;
+    final PageSource source;
     final Deque<CachedKey> openKeys = new ArrayDeque<>();
     private long usedBytes;
     private boolean closed;
 
-    CacheShare(CacheBudget memory) {
+    CacheShare(CacheBudget memory, PageSource source) {
+        this.source = source;
         this.memory = memory;
     }
 

@@ -133,6 +133,11 @@ public final class CachedKey {
         return OVERHEAD_BYTES + key.length;
     }
 
+    /** For a map entry that none of its pages covers. A key that has none had better load, which often brings all of it. */
+    boolean surelyLacks(byte[] name) {
+        return pageCount() > 0 && share.source.isSurelyAbsent(key, name);
+    }
+
     void dropPacked() {
         share.account(-Objects.requireNonNull(packed).length);
         packed = null;

@@ -14,4 +14,9 @@ public interface PageSource {
      * @param firstTouch whether nothing else of the key is known or asked for
      */
     void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then);
+
+    /** Whether it can tell at once that a load would not find a map entry. */
+    default boolean isSurelyAbsent(byte[] key, byte[] name) {
+        return false;
+    }
 }

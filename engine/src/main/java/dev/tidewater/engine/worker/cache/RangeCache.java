@@ -27,7 +27,6 @@ public final class RangeCache {
     private static final int VISIT_BYTES = 16;
 
     private final CacheBudget memory;
-    private final PageSource source;
     private final KeyTable table = new KeyTable();
     private final ReadAhead readAhead = new ReadAhead();
     private final FrozenCaches frozenCaches = new FrozenCaches();
@@ -41,9 +40,8 @@ public final class RangeCache {
 
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
-        this.source = source;
         this.bulkLoads = new BulkLoads(memory);
-        this.share = new CacheShare(memory);
+        this.share = new CacheShare(memory, source);
         this.evictor = new Evictor(table, share);
         memory.register(this);
     }
@@ -333,7 +331,7 @@ public final class RangeCache {
         }
         key.loads.add(load);
         loadsInFlight++;
-        source.load(query, key.hash, firstTouch, pages -> {
+        share.source.load(query, key.hash, firstTouch, pages -> {
             loadsInFlight--;
             if (isClosed()) {
                 return;

@@ -81,6 +81,7 @@ public final class StateAccess implements KeyState {
     private CachedKey key = NO_KEY;
     private LoadedPages loaded = LoadedPages.NONE;
     private @Nullable PinnedPages pins;
+    private byte @Nullable [] lastAbsent;
     private int callNumber;
     private long bytesRead;
     private long copiedBytes;
@@ -107,6 +108,7 @@ public final class StateAccess implements KeyState {
     public void begin(CachedKey newKey, @Nullable PinnedPages newPins, boolean hot) {
         key = newKey;
         pins = newPins;
+        lastAbsent = null;
         keyIsHot = hot;
         callNumber = ++shared.calls;
         bytesRead = 0;
@@ -229,6 +231,10 @@ public final class StateAccess implements KeyState {
         if (page == null && inMap && key.bulk != null) {
             page = key.bulk.pageForCell(name);
         }
+        if (page == null && inMap && isSurelyAbsent(name)) {
+            stopIfPeeking();
+            return null;
+        }
         while (page == null) {
             page = load(name, CellNames.after(name), 1, inMap);
         }
@@ -241,6 +247,15 @@ public final class StateAccess implements KeyState {
         }
         bytesRead += reader.valueLength();
         return decode(codec, page.cells, reader.valueStart(), reader.valueLength());
+    }
+
+    /** A call often asks twice, as when it puts an entry that expires. */
+    private boolean isSurelyAbsent(byte[] name) {
+        if (!Arrays.equals(name, lastAbsent) && !key.surelyLacks(name)) {
+            return false;
+        }
+        lastAbsent = name;
+        return true;
     }
 
     /** @param page null if it may not be the key's own */

@@ -230,6 +230,7 @@ public final class LocalSstFiles {
 
     SstDraft draft(
             String owner, Collection<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        files.filterEntries(features.has(Feature.ENTRY_FILTERS));
         long first = nextNumber;
         unsettled.add(first);
         List<SstDraft.File> drafts = new ArrayList<>();

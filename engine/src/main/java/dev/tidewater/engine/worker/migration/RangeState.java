@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.worker.cache.PageSource;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -29,6 +30,20 @@ import org.jspecify.annotations.Nullable;
 public final class RangeState {
     /** When this many wait for twins, whole runs are a quicker way to their pages than a request for each. */
     private static final int MANY_LOADS = 16;
+
+    private final class Misses implements PageSource {
+        @Override
+        public void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then) {
+            RangeState.this.load(query, hash, firstTouch, then);
+        }
+
+        /** Until the inherited spans have been folded, the runs lack the last writes of earlier owners. */
+        @Override
+        public boolean isSurelyAbsent(byte[] key, byte[] name) {
+            return lineage.isReadable()
+                    && facilities.shelf().files().isSurelyAbsent(lineage.readableState(), key, name);
+        }
+    }
 
     private final TermContext facilities;
     private final RangeManifest lineage;
@@ -67,7 +82,7 @@ public final class RangeState {
         this.ancestry = new Ancestry(grant, closings);
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
-        this.cache = new RangeCache(facilities.memory(), this::load);
+        this.cache = new RangeCache(facilities.memory(), new Misses());
         this.prefetches =
                 new Prefetches(cache, () -> local && facilities.pacer().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
