@@ -217,8 +217,11 @@ final class FlatPages {
 
     /** Brings the recent cells' names and the first headers into the processor's cache. The result means nothing. */
     static int touchFront(byte[] flat) {
-        int last = flat.length - 1;
-        return flat[0] + flat[Math.min(CACHE_LINE_BYTES, last)] + flat[Math.min(2 * CACHE_LINE_BYTES, last)];
+        // A branch is guessed, so these reads need not wait for the length.
+        if (flat.length > 3 * CACHE_LINE_BYTES) {
+            return flat[CACHE_LINE_BYTES] + flat[2 * CACHE_LINE_BYTES] + flat[3 * CACHE_LINE_BYTES];
+        }
+        return flat[flat.length / 2] + flat[flat.length - 1];
     }
 
     /** The same for their values. */
