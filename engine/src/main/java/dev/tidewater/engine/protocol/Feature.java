@@ -49,6 +49,9 @@ public enum Feature {
     /** A segment of an SST file has a filter of its map entries. */
     ENTRY_FILTERS(1),
 
+    /** A commit or a record of the control log that is too large for its topic is written in parts. */
+    RECORDS_IN_PARTS(1),
+
     /** A checkpoint lists its layers in a dense form. An older build would skip that, and take the range for empty. */
     PACKED_LAYERS(1),
 
@@ -60,6 +63,9 @@ public enum Feature {
 
     /** A handover names the keys that were changed since earlier owners froze their copies. */
     WRITTEN_KEYS(1),
+
+    /** An earlier owner compresses the state that it sends. */
+    COMPRESSED_STATE(1),
 
     /** A heartbeat says what arrives for each range, and what that costs. */
     DEMAND(1),

@@ -17,8 +17,8 @@ record AbsenceCheck(BlockCache blocks, BlockCache entryFilters) {
         long keyMark = BloomFilter.markOf(key);
         byte[] after = CellNames.after(name);
         for (SstView layer : layers) {
-            boolean matters =
-                    layer.run().family() == ColumnFamily.ENTRIES && layer.slice().contains(key.hash());
+            boolean matters = layer.run().family() == ColumnFamily.ENTRIES
+                    && layer.slice().contains(key.hash());
             if (matters && !isAbsentFrom(layer.run(), key, keyMark, name, after)) {
                 return false;
             }

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.storage.sst;
 
-import java.util.Iterator;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;

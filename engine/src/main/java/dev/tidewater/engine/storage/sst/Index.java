@@ -1,7 +1,7 @@
 package dev.tidewater.engine.storage.sst;
 
-import java.util.Optional;
 import dev.tidewater.engine.wire.ByteReader;
+import java.util.Optional;
 
 /** The block that ends a segment: {@code directory of its data blocks, filter, filter of entries or none}. The first releases read no further than the second. */
 record Index(BlockIndex blocks, BloomFilter filter, Optional<EntryFilter> entries) {

@@ -99,7 +99,9 @@ final class SstReader {
     private Index keep(Index index, long position) {
         index.entries()
                 .ifPresent(filter -> entryFilters.put(
-                        placeOf(position, EntryFilter.class), filter, filter.marks().bits().length));
+                        placeOf(position, EntryFilter.class),
+                        filter,
+                        filter.marks().bits().length));
         Index rest = index.withoutEntries();
         cache.put(placeOf(position, Index.class), rest, rest.memoryBytes());
         return rest;

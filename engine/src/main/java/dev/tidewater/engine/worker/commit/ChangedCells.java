@@ -92,6 +92,7 @@ public final class ChangedCells {
     private boolean isSuperseded(int position) {
         oldGroup.reset(groups.array(), position, groups.size() - position).next();
         return oldGroup.cellsLength() == cells.size()
-                && CellReader.beginsWithNames(cells.array(), 0, cells.size(), groups.array(), oldGroup.cellsStart(), cells.size());
+                && CellReader.beginsWithNames(
+                        cells.array(), 0, cells.size(), groups.array(), oldGroup.cellsStart(), cells.size());
     }
 }

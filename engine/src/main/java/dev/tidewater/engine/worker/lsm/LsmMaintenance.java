@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.lsm;
 
-import java.util.function.Supplier;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,7 +147,8 @@ public final class LsmMaintenance {
     }
 
     private SstDraft.JointRecipe recipeOf(List<Inherited> spans) {
-        return recipeOfSections(() -> spans.stream().flatMap(LsmMaintenance::withinSlice).toList());
+        return recipeOfSections(
+                () -> spans.stream().flatMap(LsmMaintenance::withinSlice).toList());
     }
 
     /** For a draft of the state's families. The sections are asked for away from the loop. */

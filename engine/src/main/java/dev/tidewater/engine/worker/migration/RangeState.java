@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.migration;
 
-import dev.tidewater.engine.worker.cache.PageSource;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
@@ -14,6 +13,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.cache.CachedKey;
+import dev.tidewater.engine.worker.cache.PageSource;
 import dev.tidewater.engine.worker.cache.Prefetches;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
@@ -263,6 +263,7 @@ public final class RangeState {
         openFetches.declineAll("the frozen copy has been dropped");
         upkeep.close();
         sources.close();
+        firstTouch.close();
         cache.close();
         lineage.close();
     }
@@ -294,7 +295,7 @@ public final class RangeState {
             }
             then.accept(pages);
         };
-        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
+        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash) && !hasLanded(hash);
         if (!local && cache.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
@@ -333,6 +334,11 @@ public final class RangeState {
 
     private boolean isAboutToHaveWorkingSet() {
         return restore.isScanning() || runs.isAboutToHaveWorkingSet();
+    }
+
+    /** Keys land one after another as the files are copied, and each then stops costing its old owner anything. */
+    private boolean hasLanded(int hash) {
+        return lineage.isReadable() && facilities.shelf().files().hasLocally(lineage.readableLayers(), hash);
     }
 
     /** An old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
