@@ -22,7 +22,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What a failover asks of the outputs](decisions/failover-cost.md)
 
 ## State
-- [State in memory](decisions/state-in-memory.md) and [flat keys](decisions/flat-keys.md)
+- [State in memory](decisions/state-in-memory.md) and [flat keys](decisions/flat-keys.md); [filters of map entries](decisions/entry-filters.md)
 - [Run files](decisions/run-files.md), and [runs or RocksDB](decisions/runs-or-rocksdb.md)
 - [Calls that wait](decisions/calls-that-wait.md), and [reading ahead](decisions/working-set.md). They replace [rehearsed calls](decisions/misses.md) and [read-ahead in the job](decisions/quarter-hour.md)
 - [Deleting a range of entries](decisions/range-deletions.md)
