@@ -10,6 +10,8 @@ import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -101,11 +103,16 @@ public final class SstLoads {
                         });
     }
 
+    /** It reads in the order of the files, since a batch remembers only the last block of each. The answers are in the order of the loads. */
     private List<List<Page>> readNearby(List<Load> loads) throws IOException {
-        List<List<Page>> pages = new ArrayList<>();
+        long[] order = new long[loads.size()];
+        Arrays.setAll(order, i -> (long) loads.get(i).hash() << Integer.SIZE | i);
+        Arrays.sort(order);
+        List<List<Page>> pages = new ArrayList<>(Collections.nCopies(loads.size(), List.of()));
         SstFiles.LoadBatch batch = files.newBatch();
-        for (Load load : loads) {
-            pages.add(batch.load(load.layers(), load.query()));
+        for (long hashAndIndex : order) {
+            Load load = loads.get((int) hashAndIndex);
+            pages.set((int) hashAndIndex, batch.load(load.layers(), load.query()));
         }
         return pages;
     }

@@ -54,8 +54,11 @@ class EntryFilterTest {
 
     @Test
     void numbersAndNamesThatMostlyRepeatEachOtherGetNoFilter() throws IOException {
-        List<byte[]> numbers = IntStream.range(0, 2_000).mapToObj(n -> Cells.name("seen", n)).toList();
-        List<byte[]> rising = IntStream.range(0, 2_000).mapToObj(n -> nameOf("order-number-" + n)).toList();
+        List<byte[]> numbers =
+                IntStream.range(0, 2_000).mapToObj(n -> Cells.name("seen", n)).toList();
+        List<byte[]> rising = IntStream.range(0, 2_000)
+                .mapToObj(n -> nameOf("order-number-" + n))
+                .toList();
 
         for (List<byte[]> names : List.of(numbers, rising)) {
             assertThat(write(names, true).bytes()).isEqualTo(write(names, false).bytes());
