@@ -46,6 +46,9 @@ public enum Feature {
     /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
     SCATTERED_NAMES(1),
 
+    /** A segment of an SST file has a filter of its map entries. */
+    ENTRY_FILTERS(1),
+
     /** A commit or a record of the control log that is too large for its topic is written in parts. */
     RECORDS_IN_PARTS(1),
 

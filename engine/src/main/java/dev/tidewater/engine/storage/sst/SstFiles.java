@@ -53,13 +53,26 @@ public final class SstFiles {
     private final int blockBytes;
     private final Copies copies;
     private final BlockCache cache;
+    private final BlockCache entryFilters;
+    private volatile boolean filtersEntries;
 
-    /** The cache holds roots, indexes, and data blocks that came from the store. */
+    /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again. */
     public SstFiles(Disk disk, ObjectStore store, int blockBytes, long cacheBytes) {
         this.disk = disk;
         this.blockBytes = blockBytes;
         this.copies = new Copies(disk, store);
         this.cache = new BlockCache(cacheBytes);
+        this.entryFilters = new BlockCache(cacheBytes);
+    }
+
+    /** Says whether the runs that it begins from now on have {@linkplain EntryFilter filters of entries}. */
+    public void filterEntries(boolean filters) {
+        filtersEntries = filters;
+    }
+
+    /** Whether memory alone shows that no layer has a map entry. */
+    public boolean isSurelyAbsent(List<SstView> layers, byte[] key, byte[] name) {
+        return new AbsenceCheck(cache, entryFilters).isAbsent(layers, key, name);
     }
 
     /**
@@ -72,11 +85,23 @@ public final class SstFiles {
     public Optional<SstFile> fold(String name, ColumnFamily family, Slice slice, List<byte[]> sections)
             throws IOException {
         return write(
-                name,
-                family,
-                slice,
-                SstWriter.Filter.of(false),
-                out -> new SstFlush(sections, family, slice).writeTo(out));
+                name, family, slice, SstWriter.Filter.of(false), out -> new SstFlush(sections, slice).writeTo(out));
+    }
+
+    /** As {@link #fold}, for both families of the state in one pass. It returns the runs that have cells. */
+    public List<SstFile> foldState(String valuesName, String entriesName, Slice slice, List<byte[]> sections)
+            throws IOException {
+        List<SstFile> runs = new ArrayList<>(2);
+        SstWriter.Filter filter = SstWriter.Filter.of(false);
+        Content both = entries -> write(
+                        valuesName,
+                        ColumnFamily.VALUES,
+                        slice,
+                        filter,
+                        values -> new SstFlush(sections, slice).writeTo(values, entries))
+                .ifPresent(runs::add);
+        write(entriesName, ColumnFamily.ENTRIES, slice, filter, both).ifPresent(runs::add);
+        return runs;
     }
 
     /**
@@ -300,6 +325,8 @@ public final class SstFiles {
     /** Stops reading a run from the disk. It does not delete the file. */
     public void forget(String name) {
         copies.forget(name);
+        // A filter that these pushed out would not be read again.
+        entryFilters.removeAllOf(name);
     }
 
     /** How many reads have gone to the store. */
@@ -316,7 +343,7 @@ public final class SstFiles {
             String name, ColumnFamily family, Slice slice, SstWriter.Filter filter, Content content)
             throws IOException {
         try {
-            BlockWriter file = new BlockWriter(disk, name, blockBytes);
+            BlockWriter file = new BlockWriter(disk, name, blockBytes, filtersEntries);
             content.writeTo(new SstWriter(file, family, blockBytes, filter));
             Optional<SstFile> run = file.finish(slice, family);
             run.ifPresent(_ -> copies.markLocal(name, Slice.ALL));
@@ -353,6 +380,6 @@ public final class SstFiles {
     }
 
     private SstReader readerOf(SstView layer, boolean nearby) {
-        return new SstReader(layer, copies, cache, nearby && !copies.isLocal(layer));
+        return new SstReader(layer, copies, cache, entryFilters, nearby && !copies.isLocal(layer));
     }
 }
