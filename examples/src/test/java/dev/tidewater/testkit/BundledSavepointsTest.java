@@ -43,12 +43,14 @@ class BundledSavepointsTest {
     private static final String FIRST_RELEASE = "938f2d33";
     private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be");
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
+    private static final List<String> UNRELEASED_JOBS = List.of("billing", "orders");
     private static final int PARTITIONS = 2;
 
     static Stream<Arguments> savepoints() {
         return ServiceLoader.load(JobProvider.class).stream()
                 .map(ServiceLoader.Provider::get)
                 .filter(provider -> provider.getClass().getName().startsWith("dev.tidewater.examples."))
+                .filter(provider -> !UNRELEASED_JOBS.contains(provider.name()))
                 .flatMap(provider -> RELEASES.stream()
                         .filter(release -> !(release.equals(FIRST_RELEASE)
                                 && provider.name().equals("balances")))

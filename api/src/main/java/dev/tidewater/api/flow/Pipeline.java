@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,14 +39,39 @@ public final class Pipeline {
      */
     public <K, V> Table<K, V> table(Stage.Builder<K, V> source) {
         StagePlan<K, V> stage = addStage(source.takingTombstones(), List.of());
+        return tableOf(stage, Optional::ofNullable, valueCodecOf(stage), timeFieldOf(stage));
+    }
+
+    /**
+     * As {@link #table}, for a topic of change events, such as Debezium's. Joins keep only the rows.
+     *
+     * @param rowOf gives the row after a change, or nothing for a delete, as {@link ChangeEvent#row} does. A tombstone deletes too
+     */
+    public <K, E, V> Table<K, V> changeTable(
+            Stage.Builder<K, E> source, Function<? super E, Optional<V>> rowOf, Codec<V> rowCodec) {
+        StagePlan<K, E> stage = addStage(source.takingTombstones(), List.of());
+        if (timeFieldOf(stage) != null) {
+            throw new IllegalArgumentException(
+                    "the change events of " + stage.settings().input()
+                            + " cannot take their time from a field, which their tombstones lack; use EventTime.ofRecords(...)");
+        }
+        return tableOf(stage, change -> Optional.ofNullable(change).flatMap(rowOf), rowCodec, null);
+    }
+
+    /** @param rowOf is given null for a tombstone */
+    private <K, E, V> Table<K, V> tableOf(
+            StagePlan<K, E> stage,
+            Function<E, Optional<V>> rowOf,
+            Codec<V> rowCodec,
+            @Nullable ToLongFunction<V> timeField) {
         stage.acceptCompactionIfHarmless();
-        Branches<K, V> all = new Branches<>();
+        Branches<K, E> all = new Branches<>();
         stage.input().add(all);
-        Codec<Optional<V>> codec = Packing.optional(valueCodecOf(stage));
+        Codec<Optional<V>> codec = Packing.optional(rowCodec);
         return new Table<>(
-                start(stage, stage.input()).map(Optional::ofNullable).byKey(codec),
-                start(stage, all).map(Optional::ofNullable).byKey(codec).withLate(),
-                new Table.Timing<>(timeFieldOf(stage), true, false),
+                start(stage, stage.input()).map(rowOf).byKey(codec),
+                start(stage, all).map(rowOf).byKey(codec).withLate(),
+                new Table.Timing<>(timeField, true, false),
                 stage::needEveryRecord);
     }
 
