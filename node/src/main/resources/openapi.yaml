@@ -162,6 +162,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Plan"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/follow-input:
+    post:
+      operationId: followInput
+      summary: Goes on with an input that has gained partitions, and keeps all state.
+      description: >-
+        A job does this by itself unless it may have missed a number of partitions, or cannot be sure of each key's order. The answer
+        says which. It is refused if no worker has seen more partitions than the job reads.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/FollowInput"}
+            example: {stage: metering, partition_counts: [50, 60], confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/reset-input:
     post:
       operationId: resetInput

@@ -250,6 +250,7 @@ public final class Controller {
                     site,
                     origin,
                     levels.wanted(),
+                    scaling.followGrowth(),
                     this::waitBecause,
                     () -> Restoration.claim(
                             context,

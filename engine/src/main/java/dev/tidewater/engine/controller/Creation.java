@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.savepoints.KeptHomes;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
 import dev.tidewater.engine.controller.storage.Site;
@@ -39,6 +40,7 @@ final class Creation {
             Site site,
             Optional<Origin> origin,
             int featureLevel,
+            boolean followsGrowth,
             Consumer<String> onWaiting,
             Runnable then) {
         if (context.state().isCreated()) {
@@ -73,8 +75,11 @@ final class Creation {
                                             context,
                                             site,
                                             origin.get(),
-                                            withBacklogs(context, layout, extents),
-                                            extents,
+                                            new KeptHomes(
+                                                    context.job(),
+                                                    withBacklogs(context, layout, extents),
+                                                    extents,
+                                                    followsGrowth),
                                             probe,
                                             then);
                                 }

@@ -21,6 +21,7 @@ import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.controller.remedies.FeatureLevelRaiser;
+import dev.tidewater.engine.controller.remedies.GrowthFollower;
 import dev.tidewater.engine.controller.remedies.HungCalls;
 import dev.tidewater.engine.controller.remedies.JournalReplacer;
 import dev.tidewater.engine.controller.remedies.LostTails;
@@ -141,6 +142,7 @@ final class Leader implements RpcEndpoint.Handler {
                 repeats,
                 journalReplacer,
                 new SchemaRejecter(context, roster, copies),
+                new GrowthFollower(context, roster, planning, scaling.followGrowth()),
                 levels);
         TableWaits tableWaits = new TableWaits(context, roster);
         this.progressRelay = new ProgressRelay(context);
@@ -419,7 +421,8 @@ final class Leader implements RpcEndpoint.Handler {
         List<Checkpoint> closings = tenure.predecessors().stream()
                 .flatMap(epoch -> state.tenure(epoch).closing().stream())
                 .toList();
-        if (closings.size() == tenure.predecessors().size()) {
+        if (closings.size() == tenure.predecessors().size()
+                && !state.layout().historyOf(tenure.epoch(), tenure.range()).awaitsStarts()) {
             context.ports().witness().saw(CoverageMark.EPOCH_NEVER_BEGUN);
             close(state.layout().startOf(tenure.epoch(), tenure.range(), closings));
         }

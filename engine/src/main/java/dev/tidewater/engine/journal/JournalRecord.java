@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.LateCopy;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -116,13 +117,28 @@ public sealed interface JournalRecord {
             @Field(5) List<LeaderEpochEnd> readEnds,
             @Field(30) List<Long> skippedTimers,
             @Field(31) Optional<FutureRecord> futureRecord,
-            @Field(60) List<StateNote> notes) {
+            @Field(60) List<StateNote> notes,
+            @Field(380) List<AddedSource.Advance> added) {
+        /** Of a range with one source. */
+        public Section(
+                Epoch epoch,
+                long offset,
+                long watermark,
+                byte[] groups,
+                List<LeaderEpochEnd> readEnds,
+                List<Long> skippedTimers,
+                Optional<FutureRecord> futureRecord,
+                List<StateNote> notes) {
+            this(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, notes, List.of());
+        }
+
         /**
          * The checkpoint that follows from this section, but for its cells. The range's owner and the controller that closes a
          * dead owner's term both go by this, so a failover cannot lose what a handover keeps.
          */
         public Checkpoint applyTo(Checkpoint before) {
             return before.advancedTo(offset, watermark)
+                    .advancedBy(added)
                     .withReadEnds(readEnds.stream())
                     .afterSkipping(skippedTimers)
                     .stoppingBefore(futureRecord.stream())
@@ -130,7 +146,7 @@ public sealed interface JournalRecord {
         }
 
         public Section withNotes(List<StateNote> others) {
-            return new Section(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, others);
+            return new Section(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, others, added);
         }
     }
 

@@ -22,6 +22,11 @@ public final class PartitionIds {
     /** Far more than a Kafka cluster can have. It keeps a damaged count from exhausting the heap. */
     private static final int MAX_PARTITIONS = 1 << 22;
 
+    /** Marks the id of a partition that is no key's {@linkplain PartitionHistory home}. Its stage and its index are in the bits below. */
+    private static final int ADDED = 1 << 30;
+
+    private static final int INDEX_BITS = 20;
+
     private final List<StageIds> stages = new ArrayList<>();
     private final int[] stageById;
     private final int[] indexById;
@@ -88,13 +93,21 @@ public final class PartitionIds {
         return stages.get(stage).idOf(index);
     }
 
+    /**
+     * As {@link #idOf}, but also for a partition that the stage's topic has gained. That has no ranges and no row in the table, and its id
+     * is never stored.
+     */
+    public int idOfSource(int stage, int index) {
+        return index < stages.get(stage).partitions() ? idOf(stage, index) : ADDED | (stage << INDEX_BITS) | index;
+    }
+
     public int stageOf(int id) {
-        return stageById[id];
+        return id >= ADDED ? (id - ADDED) >> INDEX_BITS : stageById[id];
     }
 
     /** The partition's number in Kafka. */
     public int indexOf(int id) {
-        return indexById[id];
+        return id >= ADDED ? id & ((1 << INDEX_BITS) - 1) : indexById[id];
     }
 
     /** The same keys, as a table with the same stages and partitions numbers them. */

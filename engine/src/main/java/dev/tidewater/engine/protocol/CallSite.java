@@ -66,10 +66,15 @@ public record CallSite(
         return "tidewater retry-record " + options();
     }
 
+    /** A stage's name as a shell needs it. */
+    public static String quoted(String stage) {
+        return stage.matches("[\\w.-]+") ? stage : "'" + stage + "'";
+    }
+
     private String options() {
         return "--stage %s --topic %s --partition %s %s"
                 .formatted(
-                        stage.matches("[\\w.-]+") ? stage : "'" + stage + "'",
+                        quoted(stage),
                         partition.topic(),
                         partition.index(),
                         isTimer() ? "--timer " + timer : "--offset " + offset);

@@ -16,6 +16,9 @@ public enum Feature {
     /** A table loads the rows that lie on partitions which their keys had before the topic grew. */
     GROWN_TABLES(1),
 
+    /** A range reads several partitions after its input has grown. An older build would forget how far it has come in them. */
+    GROWING_INPUTS(1),
+
     /** A new job gives every row that a table has by then its own time, and holds the table's watermark back meanwhile. */
     VERSION_LOADS(1),
 

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
@@ -22,6 +23,7 @@ import java.util.Optional;
  * @param tableLoad present for a table that the job has read from its start
  * @param verdicts on schemas that the job does not know
  * @param loadsVersions whether late records before its backlog's ends keep their own times
+ * @param growths the steps in which the topic has gained partitions since the job began, oldest first
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -33,9 +35,21 @@ public record InputState(
         @Field(162) List<Position> lateEnds,
         @Field(210) Optional<TableLoad> tableLoad,
         @Field(250) List<SchemaVerdict> verdicts,
-        @Field(value = 251, optional = true) boolean loadsVersions) {
+        @Field(value = 251, optional = true) boolean loadsVersions,
+        @Field(380) List<Growth> growths) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
-        this(topicId, unread, truncated, resets, List.of(), List.of(), List.of(), Optional.empty(), List.of(), false);
+        this(
+                topicId,
+                unread,
+                truncated,
+                resets,
+                List.of(),
+                List.of(),
+                List.of(),
+                Optional.empty(),
+                List.of(),
+                false,
+                List.of());
     }
 
     /** An offset in one partition. */
@@ -90,7 +104,8 @@ public record InputState(
                 lateEnds,
                 tableLoad,
                 verdicts,
-                loadsVersions);
+                loadsVersions,
+                growths);
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
@@ -104,7 +119,8 @@ public record InputState(
                 lateEnds,
                 tableLoad,
                 verdicts,
-                loadsVersions);
+                loadsVersions,
+                growths);
     }
 
     public InputState withAwaits(List<Integer> stages) {
@@ -118,7 +134,8 @@ public record InputState(
                 lateEnds,
                 tableLoad,
                 verdicts,
-                loadsVersions);
+                loadsVersions,
+                growths);
     }
 
     public InputState withLateEnds(List<Position> positions) {
@@ -132,12 +149,23 @@ public record InputState(
                 List.copyOf(positions),
                 tableLoad,
                 verdicts,
-                loadsVersions);
+                loadsVersions,
+                growths);
     }
 
     public InputState withTableLoad(Optional<TableLoad> load) {
         return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, load, verdicts, loadsVersions);
+                topicId,
+                unread,
+                truncated,
+                resets,
+                backlogEnds,
+                awaits,
+                lateEnds,
+                load,
+                verdicts,
+                loadsVersions,
+                growths);
     }
 
     public List<TableLoad.Preload> preloads() {
@@ -159,12 +187,33 @@ public record InputState(
                 lateEnds,
                 tableLoad,
                 List.copyOf(all),
-                loadsVersions);
+                loadsVersions,
+                growths);
     }
 
     public InputState withLoadsVersions(boolean loads) {
         return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, verdicts, loads);
+                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, verdicts, loads, growths);
+    }
+
+    public InputState withGrowths(List<Growth> steps) {
+        return new InputState(
+                topicId,
+                unread,
+                truncated,
+                resets,
+                backlogEnds,
+                awaits,
+                lateEnds,
+                tableLoad,
+                verdicts,
+                loadsVersions,
+                List.copyOf(steps));
+    }
+
+    /** Whether the stage's ranges are between their last epochs from before a growth and their first after it. */
+    public boolean isGrowing() {
+        return !growths.isEmpty() && growths.getLast().awaitsStarts();
     }
 
     public boolean dropsLateAt(int partition, long offset) {

@@ -1,9 +1,12 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.ProducerTags;
@@ -101,6 +104,17 @@ public record JobTopology(
             this(stage, topic, partitions, timers, InputState.of(TopicId.UNKNOWN));
         }
 
+        public PartitionHistory history() {
+            return new PartitionHistory(partitions, state.growths());
+        }
+
+        /** How many partitions the job reads. Those that the topic has gained are the home of no key, and have no ranges. */
+        public int topicPartitions() {
+            return state.growths().isEmpty()
+                    ? partitions
+                    : state.growths().getLast().partitions();
+        }
+
         public Input with(InputState newState) {
             return new Input(stage, topic, partitions, timers, newState, appendedIds);
         }
@@ -175,22 +189,74 @@ public record JobTopology(
         return new JobTopology(instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis);
     }
 
+    /** For a job that is yet to be created, since it gives later stages other ids. */
+    public JobTopology withHomes(int stage, int homes) {
+        Input input = inputs.get(stage);
+        List<Input> changed = new ArrayList<>(inputs);
+        changed.set(stage, new Input(input.stage(), input.topic(), homes, input.timers(), input.state()));
+        return new JobTopology(instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis);
+    }
+
     /** The id that the job publishes under, given one that Kafka has allotted. */
     public long producerIdFrom(long allotted) {
         return ProducerTags.apply(producerTag, allotted);
     }
 
-    /** Where an epoch starts: where its predecessors closed, unless its input has been reset in between. */
+    /** Where an epoch starts: where its predecessors closed, unless its input has been reset or has grown in between. */
     public Checkpoint startOf(Epoch epoch, Range range, List<Checkpoint> closings) {
         int index = locate(range.partition()).index();
         List<Checkpoint> carried = new ArrayList<>(closings);
         for (InputState.Reset reset :
                 inputs.get(stageOf(range.partition())).state().resets()) {
-            carried.replaceAll(closing -> reset.partition() == index && reset.liesBetween(closing.epoch(), epoch)
-                    ? reset.applyTo(closing)
+            carried.replaceAll(closing -> reset.liesBetween(closing.epoch(), epoch)
+                    ? closing.withEachSource(
+                            index,
+                            (source, part) -> source.partition() == reset.partition() ? reset.applyTo(part) : part)
                     : closing);
         }
+        PartitionHistory history = historyOf(epoch, range);
+        carried.replaceAll(closing -> closing.grownBy(history, index));
         return Checkpoint.inherit(epoch, range, carried);
+    }
+
+    /** The numbers of partitions that an epoch reads by. It cannot begin while those await their starts. */
+    public PartitionHistory historyOf(Epoch epoch, Range range) {
+        return inputs.get(stageOf(range.partition())).history().asOf(epoch);
+    }
+
+    /** Whether an id is that of a partition which some stage reads. */
+    public boolean reads(int partition) {
+        return IntStream.range(0, inputs.size())
+                .anyMatch(stage -> IntStream.range(0, inputs.get(stage).topicPartitions())
+                        .anyMatch(index -> ids.idOfSource(stage, index) == partition));
+    }
+
+    /** The id of the partition that one of a range's sources reads. */
+    public int partitionOf(Range range, Source source) {
+        return ids.idOfSource(stageOf(range.partition()), source.partition());
+    }
+
+    /** The ids of the partitions whose ranges read the one that has this number in the stage's topic. */
+    public IntStream readersOf(int stage, int index) {
+        return inputs.get(stage).history().homesReading(index).map(home -> partitionOf(stage, home));
+    }
+
+    /**
+     * Whether a stage can go on when its input gains partitions. A table cannot, and nor can a stage that tells a join how far it has
+     * read.
+     */
+    public boolean canFollowGrowth(Job job, Stage<?, ?> stage) {
+        return has(Feature.GROWING_INPUTS)
+                && !stage.isInternal()
+                && !stage.takesTombstones()
+                && !stage.readsTable()
+                && !leadsToJoin(job, stage);
+    }
+
+    private static boolean leadsToJoin(Job job, Stage<?, ?> stage) {
+        return stage.tableLookup() != null
+                || job.stages().stream()
+                        .anyMatch(later -> job.sendersTo(later).contains(stage) && leadsToJoin(job, later));
     }
 
     /** Of all stages together. */

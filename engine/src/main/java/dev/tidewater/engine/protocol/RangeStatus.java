@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A range as its owner last reported it. In a status, the controller has corrected the figures of one that does not move.
@@ -23,6 +24,8 @@ import java.util.Optional;
  * @param blockedOn the record or timer that it cannot get past, if skipping that would help
  * @param waitsFor empty if it has committed all the input that there is
  * @param stalledMillis how long it has made no progress, once the controller counts that as a stall; otherwise 0
+ * @param sources all of them if it has several, and otherwise none. Its offset and lag are then the sums of theirs
+ * @param sightings of partitions that its input has gained, in order
  */
 public record RangeStatus(
         @Field(1) Range range,
@@ -38,7 +41,9 @@ public record RangeStatus(
         @Field(11) Optional<CallSite> blockedOn,
         @Field(12) Optional<Wait> waitsFor,
         @Field(13) long stalledMillis,
-        @Field(15) Reading reading) {
+        @Field(15) Reading reading,
+        @Field(380) List<SourceStatus> sources,
+        @Field(381) List<GrowthSighting> sightings) {
 
     /** How its reads of its input go. */
     public enum Reading {
@@ -91,7 +96,9 @@ public record RangeStatus(
                 Optional.empty(),
                 Optional.empty(),
                 0,
-                Reading.UNKNOWN);
+                Reading.UNKNOWN,
+                List.of(),
+                List.of());
     }
 
     /** How far a range is through a move. */
@@ -121,7 +128,8 @@ public record RangeStatus(
      */
     public static long lagOf(Collection<RangeStatus> ranges) {
         Map<Integer, Long> byPartition = new HashMap<>();
-        ranges.forEach(range -> byPartition.merge(range.range().partition(), Math.max(0, range.lag()), Math::max));
+        ranges.forEach(range -> range.bySource()
+                .forEach(source -> byPartition.merge(source.partition(), Math.max(0, source.lag()), Math::max)));
         long known = byPartition.values().stream().mapToLong(Long::longValue).sum();
         return known == 0 && ranges.stream().anyMatch(range -> range.lag() == UNKNOWN) ? UNKNOWN : known;
     }
@@ -141,7 +149,9 @@ public record RangeStatus(
                 blockedOn,
                 wait,
                 stalledMillis,
-                reading);
+                reading,
+                sources,
+                sightings);
     }
 
     public RangeStatus withUnknownLag() {
@@ -159,7 +169,9 @@ public record RangeStatus(
                 blockedOn,
                 waitsFor,
                 stalledMillis,
-                reading);
+                reading,
+                List.of(),
+                sightings);
     }
 
     public RangeStatus withoutProblem() {
@@ -177,7 +189,9 @@ public record RangeStatus(
                 Optional.empty(),
                 waitsFor,
                 stalledMillis,
-                reading);
+                reading,
+                sources,
+                sightings);
     }
 
     /** This range when it is known not to be moving, so with no rate. */
@@ -196,7 +210,19 @@ public record RangeStatus(
                 blockedOn,
                 Optional.of(wait),
                 stallMillis,
-                reading);
+                reading,
+                List.of(),
+                sightings);
+    }
+
+    /** One for each of its sources, also if it has only one. */
+    public List<SourceStatus> bySource() {
+        return sources.isEmpty() ? List.of(new SourceStatus(range.partition(), offset, lag, reading)) : sources;
+    }
+
+    /** Those of its sources that read the partition with this id. */
+    public Stream<SourceStatus> sourcesIn(int partition) {
+        return bySource().stream().filter(source -> source.partition() == partition);
     }
 
     public boolean isStalled() {

@@ -95,6 +95,16 @@ public sealed interface Remedy {
     @Case(251)
     record LiftVerdicts(@Field(1) String stage) implements Remedy {}
 
+    /**
+     * Has a stage read the partitions that its input has gained, although the job cannot be sure of each key's order.
+     *
+     * @param stage may be empty if the job has only one
+     * @param counts every number of partitions that the topic has had since the one that the job reads by. If there are none, those that
+     *     workers have seen
+     */
+    @Case(380)
+    record FollowInput(@Field(1) String stage, @Field(2) List<Integer> counts) implements Remedy {}
+
     /** Has the job spread its keys over all the partitions of an output that has gained some. */
     @Case(40)
     record AdoptPartitions(@Field(1) String topic) implements Remedy {}

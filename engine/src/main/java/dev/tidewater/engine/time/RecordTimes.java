@@ -5,7 +5,7 @@ import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.UnknownSchemaException;
-import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
@@ -17,14 +17,14 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
     private final Stage<K, V> stage;
     private final EventTime<V> time;
     private final int partition;
-    private final int partitions;
+    private final PartitionHistory history;
 
     /** @param partition as Kafka numbers them */
-    public RecordTimes(Stage<K, V> stage, int partition, int partitions) {
+    public RecordTimes(Stage<K, V> stage, int partition, PartitionHistory history) {
         this.stage = stage;
         this.time = Objects.requireNonNull(stage.eventTime());
         this.partition = partition;
-        this.partitions = partitions;
+        this.history = history;
     }
 
     /**
@@ -117,7 +117,6 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
         }
         int start = records.keyStarts()[index];
         int length = records.keyLengths()[index];
-        return length > 0
-                && Keys.partition(stage.partitioner(), records.data(), start, length, partitions) == partition;
+        return length > 0 && history.explains(stage.partitioner(), records.data(), start, length, partition);
     }
 }

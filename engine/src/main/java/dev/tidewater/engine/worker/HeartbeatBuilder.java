@@ -82,8 +82,10 @@ final class HeartbeatBuilder {
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
         report.ranges().stream()
                 .filter(RangeStatus::mayFailToRead)
-                .forEach(status -> unreachedInputs.onReadFailed(
-                        workshop.inputs().layout().locate(status.range().partition())));
+                .flatMap(status -> status.bySource().stream())
+                .filter(source -> source.reading() == RangeStatus.Reading.UNKNOWN)
+                .forEach(source ->
+                        unreachedInputs.onReadFailed(workshop.inputs().layout().locate(source.partition())));
         return report;
     }
 

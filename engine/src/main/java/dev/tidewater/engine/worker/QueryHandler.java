@@ -187,7 +187,7 @@ final class QueryHandler {
         long nowMillis = workshop.stages().clock().nowMillis();
         long watermark = owner.committedWatermarkOf(key.hash());
         int partition = call.partitionOf(key.bytes());
-        call.serve(partition, owner.undeclared());
+        call.serve(owner.undeclared());
         workshop.running().enterView(partition, key.bytes());
         switch (workshop.running()
                 .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {

@@ -154,6 +154,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
+        inputs.followGrowthOf(
+                stage -> inputs.layout().canFollowGrowth(job, job.stages().get(stage)), link::reportSoon);
         Stages stages = new Stages(
                 job, code, first.trust().orElse(Trust.USUAL), layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new TaskContext(

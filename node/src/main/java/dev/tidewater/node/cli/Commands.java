@@ -57,6 +57,7 @@ public final class Commands {
             "accept-store",
             "replace-journal",
             "resume-output",
+            "follow-input",
             "reset-input",
             "savepoint",
             "upgrade",
@@ -153,6 +154,7 @@ public final class Commands {
             case "accept-store" -> new AcceptStoreCommand();
             case "replace-journal" -> new ReplaceJournalCommand();
             case "resume-output" -> new ResumeOutputCommand();
+            case "follow-input" -> new FollowInputCommand();
             case "reset-input" -> new ResetInputCommand();
             case "savepoint" -> new SavepointCommand();
             case "upgrade" -> new UpgradeCommand();

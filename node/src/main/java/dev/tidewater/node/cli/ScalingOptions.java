@@ -73,6 +73,12 @@ final class ScalingOptions {
     @Option(names = "--leave-hot-ranges", description = "Does not split and spread ranges whose worker stays hot.")
     private boolean leaveHotRanges;
 
+    // Leaves a stage blocked when its input gains partitions, so that a savepoint can still move its keys to the new
+    // ones. Off by default, since the job then stops until somebody acts. Turn it on if a growth to a number that is no
+    // multiple would cost too many reads. See journal/decisions/growing-inputs.md.
+    @Option(names = "--ask-on-growth", description = "Waits for follow-input when an input gains partitions.")
+    private boolean askOnGrowth;
+
     @Option(
             names = "--scaling-window",
             paramLabel = "DURATION",
@@ -90,7 +96,7 @@ final class ScalingOptions {
         Optional<LoadPolicy.Limits> limits = Optional.ofNullable(bounds).map(this::limits);
         return blaming(
                 useAllWorkers ? "--use-all-workers" : "--schedule",
-                () -> new Scaling(useAllWorkers, daily, limits, !leaveHotRanges, window));
+                () -> new Scaling(useAllWorkers, daily, limits, !leaveHotRanges, window, !askOnGrowth));
     }
 
     private LoadPolicy.Limits limits(String text) {

@@ -18,6 +18,7 @@ import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
+import dev.tidewater.node.document.FollowInput;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
@@ -66,6 +67,7 @@ final class JobRoutes {
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),
                 Route.post(ReplaceJournal.PATH, OPERATE, request -> remedy(request.bodyAs(ReplaceJournal.class))),
                 Route.post(ResumeOutput.PATH, OPERATE, request -> remedy(request.bodyAs(ResumeOutput.class))),
+                Route.post(FollowInput.PATH, OPERATE, request -> remedy(request.bodyAs(FollowInput.class))),
                 Route.post(ResetInput.PATH, OPERATE, request -> remedy(request.bodyAs(ResetInput.class))),
                 Route.post("/v1/rescale", OPERATE, this::rescale),
                 Route.post("/v1/repartition", OPERATE, this::repartition));

@@ -6,6 +6,7 @@ import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
+import dev.tidewater.node.document.FollowInput;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;
@@ -57,6 +58,7 @@ public final class OpenApi {
             Scene.Trends.class,
             SkipRecord.class,
             RetryRecord.class,
+            FollowInput.class,
             ResetInput.class,
             Status.class,
             WorkerGone.class);

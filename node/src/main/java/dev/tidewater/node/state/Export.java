@@ -136,6 +136,9 @@ final class Export {
         if (topicId.isPresent()) {
             out.writeStringField("topic_id", topicId.get().toString());
         }
+        if (!place.input().growths().isEmpty()) {
+            out.writeNumberField("grown_to", place.input().growths().getLast().partitions());
+        }
         out.writeArrayFieldStart("ahead");
         for (SlicePosition lead : part.source().leads()) {
             out.writeStartObject();

@@ -39,6 +39,11 @@ final class ExportedRanges implements StartPositions {
                     "stage %s is to have %d partitions, so it has no partition %d. Give --partitions as the export has them"
                             .formatted(stage.stage().name(), stage.partitions(), partition));
         }
+        if (line.optionalNumber("grown_to").isPresent()) {
+            throw new IllegalArgumentException(
+                    "this range has read several partitions since its topic grew, and the export has its offset in only one."
+                            + " Give --start a file with the offsets at which the job had no lag, and --partitions the present number");
+        }
         if (!(line.fields().get("ahead") instanceof List<?> ahead)) {
             throw new IllegalArgumentException(
                     "this range does not say which of its keys are ahead; export the savepoint again with this build");

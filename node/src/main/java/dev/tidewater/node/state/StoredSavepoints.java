@@ -136,6 +136,12 @@ public final class StoredSavepoints {
                     + inputs.stream().map(Savepoint.Input::stage).toList());
         }
         Savepoint.Input input = named.getFirst();
+        if (!input.growths().isEmpty()) {
+            throw new ProblemException(
+                    "stage " + input.stage() + " had followed topic " + input.topic()
+                            + " to more partitions, and a job can start from this savepoint on that topic as it is. To move to another topic, stop the"
+                            + " producers, wait until the job has no lag, and take a savepoint, which then leaves nothing to copy");
+        }
         String hash = savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
         Partitioner partitioner = Stream.concat(Partitioner.known().stream(), Stream.of(Partitioner.NONE))
                 .filter(known -> known.name().equals(hash))

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Keys;
@@ -37,6 +38,7 @@ import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -122,6 +124,8 @@ final class InputSimulation extends Simulation {
         dice = world.dice().fork();
         shape = new Tallies.Shape(dice.chance(0.6) ? dice.spread(20, 2000) : 0, dice.chance(0.4));
         cluster = new Cluster(world, scenario, _ -> Tallies.job(shape, scenario.partitioner()));
+        // GrowthSimulation has the jobs that follow their input.
+        cluster.operate(Scaling.MANUAL.followingGrowth(false), Duration.ZERO);
         kafka = cluster.kafka();
         checker = new TallyChecker(shape, world.coverage());
         senders = new TallySenders(world, scenario, kafka, checker);
@@ -240,7 +244,7 @@ final class InputSimulation extends Simulation {
     private void moveToANewJob(SavepointId id, boolean drained) {
         boolean copied = false;
         while (true) {
-            destroyTheJob();
+            destroyTheJob(world, cluster, dice);
             refusal = Optional.empty();
             life = new Life("operator-" + timeline().now());
             cluster.startFrom(
@@ -287,9 +291,11 @@ final class InputSimulation extends Simulation {
         return savepoints.getFirst();
     }
 
-    private void destroyTheJob() {
+    /** Leaves only the input, the outputs and the savepoints. */
+    static void destroyTheJob(World world, Cluster cluster, Dice dice) {
+        SimKafka kafka = cluster.kafka();
         cluster.machines().forEach(Machine::losePower);
-        timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
+        world.timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
         cluster.machines().forEach(machine -> machine.disk().wipe());
         kafka.empty(Cluster.TOPICS.control());
         kafka.empty(Cluster.TOPICS.journal());

@@ -43,6 +43,8 @@ enum SimulatedJob {
     STOPPED_JOINS(seed -> new JoinSimulation(seed, true)),
     /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
     TABLES(TableSimulation::new),
+    /** A counting job follows its input to more partitions, which producers learn of at different times. */
+    GROWTH(GrowthSimulation::new),
     /** A counting job whose input expires, loses its tail, is created again or gains partitions. */
     INPUTS(InputSimulation::new);
 

@@ -164,7 +164,7 @@ class ParkedCallTest {
         int[] zero = {0};
         int[] keyLength = {key.bytes().length};
         Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
-        return call.run(key, one, 0, Watermark.NONE, false);
+        return call.run(key, 0, one, 0, Watermark.NONE, false);
     }
 
     private static JobCall<?, ?> callOf(Function<Runnable, Coroutine> coroutines, Consumer<Context> function) {

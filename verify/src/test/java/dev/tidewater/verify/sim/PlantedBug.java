@@ -72,6 +72,7 @@ record PlantedBug(String name, String className, String checker, SimulatedJob jo
     private static SimulatedJob usualJobOf(String checker) {
         return switch (checker) {
             case "TallyChecker", "InputSimulation" -> SimulatedJob.INPUTS;
+            case "GrowthChecker" -> SimulatedJob.GROWTH;
             case "AlarmChecker", "MarkChecker", "RequestChecker" -> SimulatedJob.ALARMS;
             case "SkipChecker", "Skipper", "HealthChecker" -> SimulatedJob.POISON;
             case "HangChecker" -> SimulatedJob.HANGS;

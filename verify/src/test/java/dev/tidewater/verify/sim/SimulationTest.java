@@ -6,6 +6,7 @@ import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
+import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
@@ -137,6 +138,17 @@ class SimulationTest {
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
         assertThat(InputSituation.values())
+                .allMatch(situation -> campaign.coverage().count(situation) > 0);
+    }
+
+    @Test
+    void aJobFollowsItsInputToMorePartitionsAndKeepsEachProducersOrder() {
+        Campaign campaign = Campaign.run(SimulatedJob.GROWTH, 1, 100, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(GrowthSituation.values())
                 .allMatch(situation -> campaign.coverage().count(situation) > 0);
     }
 

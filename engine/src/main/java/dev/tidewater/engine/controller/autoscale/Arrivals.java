@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.autoscale;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.SourceStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,10 @@ public final class Arrivals {
         Map<Integer, Long> seen = new HashMap<>();
         for (RangeStatus range : ranges) {
             if (range.phase() != RangeStatus.Phase.WAITING && range.lag() != RangeStatus.UNKNOWN) {
-                seen.merge(range.range().partition(), range.offset() + range.lag(), Math::max);
-                lags.merge(range.range().partition(), range.lag(), Math::max);
+                for (SourceStatus source : range.bySource()) {
+                    seen.merge(source.partition(), source.offset() + source.lag(), Math::max);
+                    lags.merge(source.partition(), source.lag(), Math::max);
+                }
             }
         }
         seen.forEach((partition, end) -> {

@@ -9,15 +9,26 @@ import java.util.Optional;
  * @param useAllWorkers whether the job's size is simply the number of workers that have joined and are warm
  * @param schedule sets the job's size or, with {@code load}, the least that it may be
  * @param window how long a load or a hot spot must last to be acted on
+ * @param followGrowth whether a stage whose input gains partitions goes on by itself, where that is safe
  */
 public record Scaling(
         boolean useAllWorkers,
         Optional<Schedule> schedule,
         Optional<LoadPolicy.Limits> load,
         boolean spreadHotRanges,
-        Duration window) {
+        Duration window,
+        boolean followGrowth) {
     public static final Scaling MANUAL =
             new Scaling(false, Optional.empty(), Optional.empty(), false, Duration.ofMinutes(1));
+
+    public Scaling(
+            boolean useAllWorkers,
+            Optional<Schedule> schedule,
+            Optional<LoadPolicy.Limits> load,
+            boolean spreadHotRanges,
+            Duration window) {
+        this(useAllWorkers, schedule, load, spreadHotRanges, window, true);
+    }
 
     public Scaling {
         if (useAllWorkers && (schedule.isPresent() || load.isPresent())) {
@@ -31,6 +42,10 @@ public record Scaling(
                     "the schedule asks for " + schedule.get().mostWorkers() + " workers, but the job may have only "
                             + load.get().most());
         }
+    }
+
+    public Scaling followingGrowth(boolean follows) {
+        return new Scaling(useAllWorkers, schedule, load, spreadHotRanges, window, follows);
     }
 
     /** For the status. */

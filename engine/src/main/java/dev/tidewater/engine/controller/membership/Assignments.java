@@ -13,6 +13,7 @@ import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -217,11 +218,19 @@ public final class Assignments {
                 .flatMap(member -> roster.reportOf(member.term()).stream())
                 .flatMap(report -> report.restatement().checkpoints().stream());
         return reported.filter(
-                        checkpoint -> !checkpoint.source().futureRecords().isEmpty())
-                .flatMap(checkpoint -> checkpoint.source().futureRecords().stream()
-                        .map(record -> new HeldRecord(checkpoint.range().partition(), record)))
+                        checkpoint -> !checkpoint.source().futureRecords().isEmpty()
+                                || !checkpoint.added().isEmpty())
+                .flatMap(this::heldRecordsIn)
                 .distinct()
                 .toList();
+    }
+
+    private Stream<HeldRecord> heldRecordsIn(Checkpoint checkpoint) {
+        JobTopology layout = state.layout();
+        return checkpoint
+                .sources(layout.locate(checkpoint.range().partition()).index())
+                .flatMap(source -> checkpoint.in(source).source().futureRecords().stream()
+                        .map(record -> new HeldRecord(layout.partitionOf(checkpoint.range(), source), record)));
     }
 
     /** While the control log takes no writes, each of a worker's heartbeats would otherwise add another copy to the queue. */

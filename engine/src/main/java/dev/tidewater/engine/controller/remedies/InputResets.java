@@ -8,11 +8,13 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import java.util.List;
 import java.util.Set;
@@ -37,15 +39,18 @@ final class InputResets {
         this.planning = planning;
     }
 
-    /** What the owners of all a partition's ranges say of them; or nothing, unless each has a live owner that has begun. */
-    List<RangeStatus> rangesOf(int stage, int partition) {
+    /** What the owners of all the ranges that read a partition say of that; or nothing, unless each has a live owner that has begun. */
+    List<SourceStatus> rangesOf(int stage, int partition) {
         List<EpochState> tenures = tenuresOf(stage, partition).toList();
         List<RangeStatus> begun = tenures.stream()
                 .filter(tenure -> roster.isAlive(tenure.owner()))
                 .flatMap(tenure -> roster.statusOf(tenure).stream())
                 .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
                 .toList();
-        return begun.size() == tenures.size() ? begun : List.of();
+        int id = state.layout().ids().idOfSource(stage, partition);
+        return begun.size() == tenures.size()
+                ? begun.stream().flatMap(status -> status.sourcesIn(id)).toList()
+                : List.of();
     }
 
     /** The partitions, as the job numbers them, that some owner finds truncated. */
@@ -54,8 +59,10 @@ final class InputResets {
         for (Member member : state.members()) {
             for (RangeStatus range :
                     roster.reportOf(member.term()).map(Report::ranges).orElse(List.of())) {
-                if (range.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
-                    partitions.add(range.range().partition());
+                for (SourceStatus source : range.bySource()) {
+                    if (source.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
+                        partitions.add(source.partition());
+                    }
                 }
             }
         }
@@ -110,26 +117,40 @@ final class InputResets {
                 before.verdicts().stream()
                         .map(verdict -> rewound(verdict, resets))
                         .toList(),
-                before.loadsVersions());
+                before.loadsVersions(),
+                before.growths().stream().map(growth -> rewound(growth, resets)).toList());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()
                         .flatMap(reset -> tenuresOf(stage, reset.partition()))
+                        .distinct()
                         .toList(),
                 reason);
     }
 
     private boolean isNeeded(int stage, InputState.Reset reset) {
-        return state.overlapping(whole(stage, reset.partition()))
+        return readersOf(stage, reset.partition())
+                .flatMap(state::overlapping)
                 .anyMatch(tenure -> tenure.epoch().compareTo(reset.firstEpoch()) < 0);
     }
 
     private Stream<EpochState> tenuresOf(int stage, int partition) {
-        return state.currentIn(whole(stage, partition));
+        return readersOf(stage, partition).flatMap(state::currentIn);
     }
 
-    private Range whole(int stage, int partition) {
-        return Range.whole(state.layout().partitionOf(stage, partition));
+    private Stream<Range> readersOf(int stage, int partition) {
+        return state.layout().readersOf(stage, partition).mapToObj(Range::whole);
+    }
+
+    /** Records that take the place of lost ones were sent after every growth. */
+    private static Growth rewound(Growth growth, List<InputState.Reset> resets) {
+        Growth after = growth;
+        for (InputState.Reset reset : resets) {
+            if (reset.until() == Long.MAX_VALUE) {
+                after = after.withStartsIn(reset.partition(), offset -> Math.min(offset, reset.to()));
+            }
+        }
+        return after;
     }
 
     private static SchemaVerdict rewound(SchemaVerdict verdict, List<InputState.Reset> resets) {

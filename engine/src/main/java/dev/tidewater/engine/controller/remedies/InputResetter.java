@@ -13,8 +13,8 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.SourceStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +91,7 @@ final class InputResetter {
     private List<Target> targetsOf(Remedy.ResetInput request, int stage, Log.TopicInfo topic) {
         JobTopology.Input input = inputOf(stage);
         List<Target> targets = new ArrayList<>();
-        for (int partition = 0; partition < input.partitions(); partition++) {
+        for (int partition = 0; partition < input.topicPartitions(); partition++) {
             boolean meant =
                     request.offsets().isEmpty() || offsetIn(request, partition).isPresent();
             if (topic.id().contradicts(input.state().topicId())) {
@@ -111,7 +111,9 @@ final class InputResetter {
     private Optional<String> partitionCountRefusal(int stage, Log.TopicInfo topic) {
         JobTopology.Input input = inputOf(stage);
         boolean internal = context.job().stages().get(stage).isInternal();
-        boolean fits = internal ? topic.partitions() >= input.partitions() : topic.partitions() == input.partitions();
+        boolean fits = internal
+                ? topic.partitions() >= input.topicPartitions()
+                : topic.partitions() == input.topicPartitions();
         if (fits || !topic.id().contradicts(input.state().topicId())) {
             return Optional.empty();
         }
@@ -119,7 +121,7 @@ final class InputResetter {
                 ? "Add partitions until it has as many, and look at the status again"
                 : "Create it with as many, or take a savepoint and start a new job from that with --fresh-input";
         return Optional.of("the new topic " + input.topic() + " has " + topic.partitions()
-                + " partitions, and the job's keys are spread over " + input.partitions() + ". " + wayOut);
+                + " partitions, and the job's keys are spread over " + input.topicPartitions() + ". " + wayOut);
     }
 
     private static Optional<String> refusal(Remedy.ResetInput request, JobTopology.Input input, List<Target> targets) {
@@ -157,7 +159,7 @@ final class InputResetter {
             if (!(answer instanceof Result.Ok<Log.Extent>(Log.Extent extent))) {
                 return new Assessment.Refused(((Result.Failed<Log.Extent>) answer).detail() + "; try again");
             }
-            List<RangeStatus> ranges = resets.rangesOf(stage, target.partition());
+            List<SourceStatus> ranges = resets.rangesOf(stage, target.partition());
             if (ranges.isEmpty()) {
                 return new Assessment.Refused(
                         "some range of " + partition + " is waiting for an owner; try again when it has one");
@@ -182,9 +184,9 @@ final class InputResetter {
         });
     }
 
-    private static String cost(Loss loss, List<RangeStatus> ranges, Log.Extent extent, long to) {
+    private static String cost(Loss loss, List<SourceStatus> ranges, Log.Extent extent, long to) {
         LongSummaryStatistics reached = ranges.stream()
-                .mapToLong(RangeStatus::offset)
+                .mapToLong(SourceStatus::offset)
                 .map(PreloadOffsets::shown)
                 .summaryStatistics();
         String some = ranges.size() > 1 ? ", for the keys that have not passed them" : "";

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.SourceStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,7 +65,8 @@ final class InputWatch {
                                     input.lateEnds(),
                                     input.tableLoad(),
                                     input.verdicts(),
-                                    input.loadsVersions())));
+                                    input.loadsVersions(),
+                                    input.growths())));
         }
     }
 
@@ -124,7 +126,7 @@ final class InputWatch {
     }
 
     private boolean isOvertaken(int stage, InputState.Position start) {
-        List<RangeStatus> ranges = resets.rangesOf(stage, start.partition());
+        List<SourceStatus> ranges = resets.rangesOf(stage, start.partition());
         return !ranges.isEmpty()
                 && ranges.stream()
                         .allMatch(range -> range.reading() == RangeStatus.Reading.TRIMMED_AT_START

@@ -39,6 +39,7 @@ public final class Remedies {
     private final JournalReplacer journalReplacer;
     private final FeatureLevelRaiser levels;
     private final SchemaRejecter schemas;
+    private final GrowthFollower growths;
 
     public Remedies(
             LeaderContext context,
@@ -52,9 +53,11 @@ public final class Remedies {
             RepeatedResults repeats,
             JournalReplacer journalReplacer,
             SchemaRejecter schemas,
+            GrowthFollower growths,
             FeatureLevelRaiser levels) {
         this.levels = levels;
         this.schemas = schemas;
+        this.growths = growths;
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
         this.lostTails = lostTails;
@@ -87,6 +90,7 @@ public final class Remedies {
 
     public void tick() {
         inputWatch.tick();
+        growths.tick();
         harmlessDoubts.tick();
         hungCalls.tick();
         schemas.tick();
@@ -114,6 +118,7 @@ public final class Remedies {
             case Remedy.RaiseFeatureLevel raise -> then.accept(levels.assess(raise));
             case Remedy.RejectSchema reject -> then.accept(schemas.assess(reject));
             case Remedy.LiftVerdicts lift -> then.accept(schemas.assess(lift));
+            case Remedy.FollowInput follow -> then.accept(growths.assess(follow));
             case Remedy.ResetInput reset -> resetter.assess(reset, then);
         }
     }
@@ -131,7 +136,7 @@ public final class Remedies {
             case Remedy.AdoptPartitions _ -> true;
             case Remedy.RaiseFeatureLevel _ -> true;
             case Remedy.RejectSchema _, Remedy.LiftVerdicts _ -> true;
-            case Remedy.ResetInput _ -> true;
+            case Remedy.ResetInput _, Remedy.FollowInput _ -> true;
         };
     }
 

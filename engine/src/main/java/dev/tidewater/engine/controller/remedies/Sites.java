@@ -7,8 +7,11 @@ import dev.tidewater.engine.controller.tables.Preloads;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.SourceStatus;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Finds the ranges that a record or a timer may belong to, and how far they have come. */
@@ -25,20 +28,37 @@ final class Sites {
     boolean isPassed(CallSite site) {
         return tenuresAt(site)
                 .allMatch(tenure -> roster.statusOf(tenure)
-                        .filter(status -> status.offset() > site.offset())
+                        .filter(status -> offsetsAt(site, status).allMatch(offset -> offset > site.offset()))
                         .isPresent());
     }
 
     Stream<EpochState> tenuresPast(CallSite site) {
         return tenuresAt(site)
-                .filter(tenure -> roster.statusOf(tenure).stream().anyMatch(status -> status.offset() > site.offset()));
+                .filter(tenure -> roster.statusOf(tenure).stream()
+                        .flatMapToLong(status -> offsetsAt(site, status))
+                        .anyMatch(offset -> offset > site.offset()));
+    }
+
+    /** A range with several sources can have some in the site's partition, at different offsets. */
+    private LongStream offsetsAt(CallSite site, RangeStatus range) {
+        return range.sources().isEmpty()
+                ? LongStream.of(range.offset())
+                : range.sourcesIn(partitionOf(site).orElseThrow()).mapToLong(SourceStatus::offset);
     }
 
     Stream<EpochState> tenuresAt(CallSite site) {
         return partitionOf(site).stream()
                 .boxed()
-                .flatMap(partition ->
-                        Stream.concat(state.currentIn(Range.whole(partition)), preloading(partition, site)));
+                .flatMap(partition -> Stream.concat(readers(partition, site), preloading(partition, site)));
+    }
+
+    private Stream<EpochState> readers(int partition, CallSite site) {
+        JobTopology topology = state.layout();
+        IntStream homes = site.isTimer()
+                ? IntStream.of(partition)
+                : topology.readersOf(
+                        topology.stageOf(partition), site.partition().index());
+        return homes.boxed().flatMap(home -> state.currentIn(Range.whole(home)));
     }
 
     /** A record in the older part of a grown table may be in the preload file of any other partition. */
@@ -64,9 +84,9 @@ final class Sites {
                     return input.stage().equals(site.stage())
                             && input.topic().equals(site.partition().topic())
                             && index >= 0
-                            && index < input.partitions();
+                            && index < (site.isTimer() ? input.partitions() : input.topicPartitions());
                 })
-                .map(stage -> layout.partitionOf(stage, index))
+                .map(stage -> layout.ids().idOfSource(stage, index))
                 .findFirst();
     }
 }

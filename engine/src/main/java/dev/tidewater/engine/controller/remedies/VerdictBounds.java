@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -67,19 +68,23 @@ final class VerdictBounds {
 
     /** Empty until every range has answered. A later epoch gets its keys from these, and hears of the verdict with them. */
     private Optional<List<Long>> furthestReads(int stage, SchemaVerdict verdict) {
-        List<Long> bounds = new ArrayList<>();
+        List<Long> bounds = new ArrayList<>(
+                Collections.nCopies(state.layout().inputs().get(stage).topicPartitions(), Long.MIN_VALUE));
         for (int partition : state.layout().partitionsOf(stage).toArray()) {
-            List<Long> reads = new ArrayList<>();
             for (EpochState epoch : state.currentIn(Range.whole(partition)).toList()) {
-                Optional<VerdictReport> answer = reportsOf(epoch.owner(), verdict)
+                List<VerdictReport> answers = reportsOf(epoch.owner(), verdict)
                         .filter(report -> report.epoch().equals(epoch.epoch()))
-                        .findAny();
-                if (answer.isEmpty()) {
+                        .toList();
+                if (answers.isEmpty()) {
                     return Optional.empty();
                 }
-                reads.add(answer.get().readOffset());
+                for (VerdictReport answer : answers) {
+                    int index = answer.added()
+                            .map(Source::partition)
+                            .orElse(state.layout().locate(partition).index());
+                    bounds.set(index, Math.max(bounds.get(index), answer.readOffset()));
+                }
             }
-            bounds.add(Collections.max(reads));
         }
         return Optional.of(bounds);
     }
@@ -108,11 +113,15 @@ final class VerdictBounds {
                                 .allMatch(epoch -> heartbeats
                                         .statusOf(epoch)
                                         .filter(status -> status.offset() != RangeStatus.UNKNOWN)
-                                        .filter(status -> status.offset()
-                                                >= verdict.boundIn(state.layout()
-                                                        .locate(partition)
-                                                        .index()))
+                                        .filter(status -> hasPassed(status, verdict))
                                         .isPresent()));
+    }
+
+    private boolean hasPassed(RangeStatus range, SchemaVerdict verdict) {
+        return range.bySource().stream()
+                .allMatch(source -> source.offset()
+                        >= verdict.boundIn(
+                                state.layout().locate(source.partition()).index()));
     }
 
     /** An answer about a verdict's start says nothing about its end. */

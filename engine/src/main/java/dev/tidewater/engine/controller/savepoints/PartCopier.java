@@ -180,7 +180,7 @@ final class PartCopier {
                 context.topics().job(),
                 saving.label(),
                 saving.startedMillis(),
-                Restoration.inputsOf(context.job(), state.layout()),
+                Restoration.inputsOf(context.job(), state.layout(), saving.parts()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
                 Savepoint.renumber(saving.parts(), state.layout().ids()),
                 Optional.of(new Savepoint.Publisher(

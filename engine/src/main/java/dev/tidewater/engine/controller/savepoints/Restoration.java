@@ -51,7 +51,7 @@ public final class Restoration {
 
     private Restoration() {}
 
-    static List<Savepoint.Input> inputsOf(Job job, JobTopology layout) {
+    static List<Savepoint.Input> inputsOf(Job job, JobTopology layout, List<Checkpoint> parts) {
         return IntStream.range(0, job.stages().size())
                 .mapToObj(i -> {
                     Stage<?, ?> stage = job.stages().get(i);
@@ -61,20 +61,15 @@ public final class Restoration {
                             stage.isInternal(),
                             layout.inputs().get(i).partitions(),
                             Optional.of(layout.inputs().get(i).state().topicId()),
-                            layout.inputs().get(i).state().verdicts());
+                            layout.inputs().get(i).state().verdicts(),
+                            KeptHomes.growthsIn(parts, layout, i));
                 })
                 .toList();
     }
 
     /** Goes on only if the job could be created. */
     public static void create(
-            LeaderContext context,
-            Site site,
-            Origin origin,
-            JobTopology layout,
-            List<Log.Extent> extents,
-            InputProbe probe,
-            Runnable then) {
+            LeaderContext context, Site site, Origin origin, KeptHomes present, InputProbe probe, Runnable then) {
         Ports ports = context.ports();
         Consumer<String> refuse = why ->
                 origin.onRefused().accept("the job cannot start from savepoint " + origin.savepoint() + ": " + why);
@@ -93,36 +88,61 @@ public final class Restoration {
                                 return;
                             }
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
-                            BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) ->
-                                    GrownOutputs.noteIn(prepared, savepoint, ports.log(), restored -> {
-                                        JobTopology loaded =
-                                                LoadedTables.noteIn(restored, savepoint, found.modes(), extents);
-                                        decide(
-                                                context,
-                                                origin,
-                                                savepoint,
-                                                withVerdicts(loaded, savepoint, found.modes()),
-                                                found.parts());
-                                        found.skips()
-                                                .forEach(skip -> context.decisions()
-                                                        .decide(new ControlEvent.RemedyApplied(skip)));
-                                        keepTimeless(context, savepoint, layout, found.modes());
-                                        then.run();
-                                    });
-                            Consumer<Starts.Found> begin = found -> probe.prepare(
-                                    found.applyTo(layout),
-                                    extents,
-                                    stage -> found.modes().get(stage) != StageStart.Mode.RESUME,
-                                    prepared -> finish.accept(found, prepared));
-                            Repeats repeats = new Repeats(context, site, layout);
-                            levelObstacle(savepoint, layout)
+                            levelObstacle(savepoint, present.layout())
                                     .or(() -> obstacle(context.job(), origin, savepoint))
+                                    .or(() -> present.obstacle(savepoint))
                                     .ifPresentOrElse(
                                             refuse,
-                                            () -> Starts.find(
-                                                    context, savepoint, origin, layout, extents, repeats, refuse,
-                                                    begin));
+                                            () -> place(
+                                                    context,
+                                                    site,
+                                                    origin,
+                                                    savepoint,
+                                                    present.keepingThoseOf(savepoint),
+                                                    probe,
+                                                    refuse,
+                                                    then));
                         });
+    }
+
+    private static void place(
+            LeaderContext context,
+            Site site,
+            Origin origin,
+            Savepoint savepoint,
+            KeptHomes homes,
+            InputProbe probe,
+            Consumer<String> refuse,
+            Runnable then) {
+        JobTopology layout = homes.layout();
+        List<Log.Extent> extents = homes.extents();
+        BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) ->
+                GrownOutputs.noteIn(prepared, savepoint, context.ports().log(), restored -> {
+                    JobTopology loaded = LoadedTables.noteIn(restored, savepoint, found.modes(), extents);
+                    decide(context, origin, savepoint, withVerdicts(loaded, savepoint, found.modes()), found.parts());
+                    found.skips().forEach(skip -> context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
+                    keepTimeless(context, savepoint, layout, found.modes());
+                    then.run();
+                });
+        Consumer<Starts.Found> begin = found -> probe.prepare(
+                found.applyTo(layout),
+                extents,
+                stage -> found.modes().get(stage) != StageStart.Mode.RESUME,
+                prepared -> finish.accept(found, prepared));
+        BiConsumer<Integer, String> onUnread = (stage, why) -> homes.keepingToo(savepoint, stage)
+                .ifPresentOrElse(
+                        more -> place(context, site, origin, savepoint, more, probe, refuse, then),
+                        () -> refuse.accept(why));
+        Starts.find(
+                context,
+                savepoint,
+                origin,
+                layout,
+                extents,
+                new Repeats(context, site, layout),
+                refuse,
+                onUnread,
+                begin);
     }
 
     private static void decide(
@@ -160,7 +180,7 @@ public final class Restoration {
         for (Savepoint.Timeless record : savepoint.timeless()) {
             int stage = stages.indexOf(record.stage());
             if (modes.get(stage) == StageStart.Mode.RESUME) {
-                Partition partition = layout.locate(layout.partitionOf(stage, record.partition()));
+                Partition partition = layout.locate(layout.ids().idOfSource(stage, record.partition()));
                 CallSite site = CallSite.ofRecord(record.stage(), partition, record.offset());
                 context.decisions().decide(new ControlEvent.CallHung(HungCall.timeless(site)));
             }

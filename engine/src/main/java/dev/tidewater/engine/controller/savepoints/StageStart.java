@@ -226,7 +226,7 @@ final class StageStart {
                                     part.epoch(),
                                     rangeOf(partition, part.range().slice()),
                                     part.offset(),
-                                    part.watermark(),
+                                    part.source().watermark(),
                                     part.source().leads(),
                                     part.layers(),
                                     List.of())
@@ -239,7 +239,9 @@ final class StageStart {
                                     part.source().unreadSinceMillis(),
                                     part.source().loadEnd())
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
-                    return resumed.withReadEnds(readEndsOf(partition)).stoppingBefore(futureRecordsOf(partition));
+                    return resumed.withReadEnds(readEndsOf(partition))
+                            .stoppingBefore(futureRecordsOf(partition))
+                            .withAdded(part.added());
                 })
                 .toList();
     }

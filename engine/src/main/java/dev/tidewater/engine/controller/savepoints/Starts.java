@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -54,6 +55,7 @@ final class Starts {
     private final JobTopology layout;
     private final List<StageStart> stages = new ArrayList<>();
     private final Consumer<String> refuse;
+    private final BiConsumer<Integer, String> onUnread;
     private final Consumer<Found> then;
     private final List<Checkpoint> parts = new ArrayList<>();
 
@@ -61,7 +63,13 @@ final class Starts {
     private final AtomicLong lastRun = new AtomicLong();
 
     private Starts(
-            LeaderContext context, Origin origin, JobTopology layout, Consumer<String> refuse, Consumer<Found> then) {
+            LeaderContext context,
+            Origin origin,
+            JobTopology layout,
+            Consumer<String> refuse,
+            BiConsumer<Integer, String> onUnread,
+            Consumer<Found> then) {
+        this.onUnread = onUnread;
         this.context = context;
         this.origin = origin;
         this.layout = layout;
@@ -69,7 +77,11 @@ final class Starts {
         this.then = then;
     }
 
-    /** The job must have the savepoint's stages. */
+    /**
+     * The job must have the savepoint's stages.
+     *
+     * @param onUnread is told of a stage whose unread records stand in the way of its new number of partitions, and why
+     */
     static void find(
             LeaderContext context,
             Savepoint savepoint,
@@ -78,8 +90,9 @@ final class Starts {
             List<Log.Extent> extents,
             Repeats repeats,
             Consumer<String> refuse,
+            BiConsumer<Integer, String> onUnread,
             Consumer<Found> then) {
-        Starts starts = new Starts(context, origin, layout, refuse, then);
+        Starts starts = new Starts(context, origin, layout, refuse, onUnread, then);
         List<Stage<?, ?>> stages = context.job().stages();
         IntPredicate isOther = stage -> StageStart.isOtherTopic(
                 savepoint.inputs().get(stage), layout.inputs().get(stage));
@@ -136,7 +149,8 @@ final class Starts {
                                 context,
                                 stage,
                                 obstacle -> obstacle.ifPresentOrElse(
-                                        refuse, () -> checkCopy(stage, () -> check(index + 1, next)))));
+                                        why -> onUnread.accept(index, why),
+                                        () -> checkCopy(stage, () -> check(index + 1, next)))));
     }
 
     /** The topic that 'savepoint copy-unread' fills lacks records until that has succeeded. */

@@ -5,6 +5,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Obstacle;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
@@ -14,6 +15,7 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.savepoint.SavedPositions;
 import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.WatermarkRule;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -141,7 +143,8 @@ final class UnreadCheck {
         }
         int origin = Keys.partition(stage.partitioner(), records.data(), keyStart, keyLength, saved.partitions());
         long millis = judgesTime
-                ? new RecordTimes<>(stage, home, start.partitions()).ofEvent(records, index)
+                ? new RecordTimes<>(stage, home, new PartitionHistory(start.partitions(), List.of()))
+                        .ofEvent(records, index)
                 : WatermarkRule.NONE;
         if (millis > saved.at(origin, hash).watermark() && millis <= watermark) {
             return Optional.of(

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import java.util.HashMap;
@@ -65,7 +66,8 @@ final class InputEnds {
     private boolean hasGrown(int partition) {
         JobTopology layout = context.state().layout();
         int stage = layout.stageOf(partition);
-        return layout.inputs().get(stage).state().topicId().equals(grown.get(stage));
+        InputState input = layout.inputs().get(stage).state();
+        return !input.growths().isEmpty() || input.topicId().equals(grown.get(stage));
     }
 
     private void lookForGrowth(int stage) {

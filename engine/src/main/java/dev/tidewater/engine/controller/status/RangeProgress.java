@@ -224,11 +224,11 @@ final class RangeProgress {
     /** Where a range that has not begun will begin, once the control log says so. */
     private Optional<Long> closingOffset(EpochState tenure) {
         if (tenure.standsAlone()) {
-            return tenure.closing().map(Checkpoint::offset);
+            return tenure.closing().map(Checkpoint::totalOffset);
         }
         List<Long> offsets = tenure.predecessors().stream()
                 .flatMap(epoch -> state.findTenure(epoch).flatMap(EpochState::closing).stream())
-                .map(Checkpoint::offset)
+                .map(Checkpoint::totalOffset)
                 .toList();
         return offsets.stream()
                 .min(Long::compare)

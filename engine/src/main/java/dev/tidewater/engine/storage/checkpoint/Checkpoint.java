@@ -1,8 +1,10 @@
 package dev.tidewater.engine.storage.checkpoint;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.SstViews;
@@ -15,6 +17,8 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
@@ -27,6 +31,7 @@ import java.util.stream.Stream;
  * @param notes of the undeclared states that its keys may have, oldest first
  * @param wayBack present while it has runs that no leader has seen in the store
  * @param requestMillis for how long after a fence of its owner a request to a service for its keys may still be open
+ * @param added its other sources, if its input has gained partitions; earlier generations first
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -40,7 +45,8 @@ public record Checkpoint(
         @Field(30) List<Long> skippedTimers,
         @Field(60) List<StateNote> notes,
         @Field(100) Optional<WayBack> wayBack,
-        @Field(value = 114, optional = true) long requestMillis) {
+        @Field(value = 114, optional = true) long requestMillis,
+        @Field(380) List<AddedSource> added) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -62,7 +68,8 @@ public record Checkpoint(
                 List.of(),
                 List.of(),
                 Optional.empty(),
-                0);
+                0,
+                List.of());
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -91,6 +98,7 @@ public record Checkpoint(
         layers = PackedLayers.like(predecessors.getFirst().layers, layers);
         return empty(epoch, range, 0)
                 .withSource(SourcePosition.inherit(bounds, predecessors))
+                .withAdded(inheritAdded(bounds, predecessors))
                 .withLineage(layers, spans, inheritWayBack(bounds, layers, predecessors))
                 .afterSkipping(predecessors.stream()
                         .flatMap(part -> part.skippedTimers.stream())
@@ -102,6 +110,17 @@ public record Checkpoint(
                         .mapToLong(Checkpoint::requestMillis)
                         .max()
                         .orElseThrow());
+    }
+
+    private static List<AddedSource> inheritAdded(Slice bounds, List<Checkpoint> predecessors) {
+        return predecessors.getFirst().added.stream()
+                .map(AddedSource::source)
+                .map(each -> new AddedSource(
+                        each,
+                        SourcePosition.inherit(
+                                bounds,
+                                predecessors.stream().map(part -> part.in(each)).toList())))
+                .toList();
     }
 
     /** There is none if some of the spans were in a journal that has been replaced since. */
@@ -128,22 +147,98 @@ public record Checkpoint(
         return Optional.of(WayBack.of(layers, seen, folded, journals.getFirst(), 0, 0));
     }
 
-    /** The next input offset. */
+    /** The next offset in its home partition. */
     public long offset() {
         return source.offset();
     }
 
+    /** The sum of its sources' offsets, which rises whenever one of them does. */
+    public long totalOffset() {
+        long total = offset();
+        for (AddedSource each : added) {
+            total += each.position().offset();
+        }
+        return total;
+    }
+
+    /** The lowest among its sources. */
     public long watermark() {
-        return source.watermark();
+        long lowest = source.watermark();
+        for (AddedSource each : added) {
+            lowest = Math.min(lowest, each.position().watermark());
+        }
+        return lowest;
+    }
+
+    /** No key's watermark is above this, and in each source some key has come this far. */
+    long highestWatermark() {
+        return added.stream()
+                .map(each -> each.position().watermarkAt(Long.MAX_VALUE))
+                .reduce(source.watermarkAt(Long.MAX_VALUE), Math::min);
+    }
+
+    /** As if it had only this one of its sources. */
+    public Checkpoint in(Source wanted) {
+        if (wanted.generation() == 0) {
+            return added.isEmpty() ? this : withAdded(List.of());
+        }
+        return added.stream()
+                .filter(each -> each.source().equals(wanted))
+                .map(each -> withSource(each.position()).withAdded(List.of()))
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException(range + " " + epoch + " does not read " + wanted));
+    }
+
+    /** @param home the number in Kafka of its range's partition */
+    public Stream<Source> sources(int home) {
+        return Stream.concat(Stream.of(Source.atHome(home)), added.stream().map(AddedSource::source));
+    }
+
+    /** With a change made to each of its sources, which is shown to it {@linkplain #in by itself}. */
+    public Checkpoint withEachSource(int home, BiFunction<Source, Checkpoint, Checkpoint> change) {
+        Function<Source, SourcePosition> changed = each -> change.apply(each, in(each)).source;
+        return withSource(changed.apply(Source.atHome(home)))
+                .withAdded(added.stream()
+                        .map(each -> new AddedSource(each.source(), changed.apply(each.source())))
+                        .toList());
+    }
+
+    /** With the sources too that its home has gained since it was made. */
+    public Checkpoint grownBy(PartitionHistory history, int home) {
+        List<AddedSource> all = new ArrayList<>(added);
+        history.addedSourcesOf(home).stream()
+                .skip(added.size())
+                .map(each ->
+                        AddedSource.startAfter(this, each, history.growths().get(each.generation() - 1)))
+                .forEach(all::add);
+        return withAdded(List.copyOf(all));
+    }
+
+    /** The same state, with more of its added sources behind it. */
+    public Checkpoint advancedBy(List<AddedSource.Advance> advances) {
+        if (advances.isEmpty()) {
+            return this;
+        }
+        List<AddedSource> all = new ArrayList<>(added);
+        advances.forEach(
+                advance -> all.replaceAll(each -> each.source().equals(advance.source()) ? each.after(advance) : each));
+        return withAdded(List.copyOf(all));
+    }
+
+    public Checkpoint withAdded(List<AddedSource> sources) {
+        return new Checkpoint(
+                epoch, range, source, layers, spans, skippedTimers, notes, wayBack, requestMillis, sources);
     }
 
     /** For the same keys under another partition id. */
     public Checkpoint withRange(Range renumbered) {
-        return new Checkpoint(epoch, renumbered, source, layers, spans, skippedTimers, notes, wayBack, requestMillis);
+        return new Checkpoint(
+                epoch, renumbered, source, layers, spans, skippedTimers, notes, wayBack, requestMillis, added);
     }
 
     public Checkpoint withSource(SourcePosition position) {
-        return new Checkpoint(epoch, range, position, layers, spans, skippedTimers, notes, wayBack, requestMillis);
+        return new Checkpoint(
+                epoch, range, position, layers, spans, skippedTimers, notes, wayBack, requestMillis, added);
     }
 
     /** The same state, with more input behind it. */
@@ -170,7 +265,7 @@ public record Checkpoint(
                 .distinct()
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
-        return new Checkpoint(epoch, range, source, layers, spans, latest, notes, wayBack, requestMillis);
+        return new Checkpoint(epoch, range, source, layers, spans, latest, notes, wayBack, requestMillis, added);
     }
 
     /** With these notes too, unless it has their layouts. */
@@ -179,11 +274,12 @@ public record Checkpoint(
     }
 
     public Checkpoint withNotes(List<StateNote> others) {
-        return new Checkpoint(epoch, range, source, layers, spans, skippedTimers, others, wayBack, requestMillis);
+        return new Checkpoint(
+                epoch, range, source, layers, spans, skippedTimers, others, wayBack, requestMillis, added);
     }
 
     public Checkpoint withRequestMillis(long millis) {
-        return new Checkpoint(epoch, range, source, layers, spans, skippedTimers, notes, wayBack, millis);
+        return new Checkpoint(epoch, range, source, layers, spans, skippedTimers, notes, wayBack, millis, added);
     }
 
     /** See {@link SourcePosition#unreadSinceMillis}. */
@@ -224,12 +320,20 @@ public record Checkpoint(
                 skippedTimers,
                 notes,
                 newWayBack,
-                requestMillis);
+                requestMillis,
+                added);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
     public List<SlicePosition> segments() {
-        return source.segmentsOf(range.slice());
+        if (added.isEmpty()) {
+            return source.segmentsOf(range.slice());
+        }
+        List<SlicePosition> cuts = new ArrayList<>(source.leads());
+        added.forEach(each -> cuts.addAll(each.position().leads()));
+        return SourcePosition.cut(range.slice(), cuts)
+                .map(part -> new SlicePosition(part, offsetOf(part.from()), watermarkOf(part.from())))
+                .toList();
     }
 
     /**
@@ -247,7 +351,11 @@ public record Checkpoint(
 
     /** The least that one key's watermark is. */
     public long watermarkOf(int hash) {
-        return source.watermarkOf(hash);
+        long lowest = source.watermarkOf(hash);
+        for (int i = 0; i < added.size(); i++) {
+            lowest = Math.min(lowest, added.get(i).position().watermarkOf(hash));
+        }
+        return lowest;
     }
 
     private List<SstView> layersWithin(Slice bounds) {

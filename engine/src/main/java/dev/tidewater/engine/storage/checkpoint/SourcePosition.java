@@ -100,15 +100,18 @@ public record SourcePosition(
     }
 
     List<SlicePosition> segmentsOf(Slice slice) {
+        return cut(slice, leads)
+                .map(part -> new SlicePosition(part, offsetOf(part.from()), watermarkOf(part.from())))
+                .toList();
+    }
+
+    /** A slice in order, cut at the bounds of these. */
+    static Stream<Slice> cut(Slice slice, List<SlicePosition> leads) {
         TreeSet<Integer> bounds = new TreeSet<>(List.of(slice.from(), slice.until()));
         leads.forEach(
                 lead -> bounds.addAll(List.of(lead.slice().from(), lead.slice().until())));
         return bounds.headSet(slice.until()).stream()
-                .map(from -> new SlicePosition(
-                        new Slice(from, Objects.requireNonNull(bounds.higher(from))),
-                        offsetOf(from),
-                        watermarkOf(from)))
-                .toList();
+                .map(from -> new Slice(from, Objects.requireNonNull(bounds.higher(from))));
     }
 
     SourcePosition withOffsets(Slice slice, LongUnaryOperator change) {

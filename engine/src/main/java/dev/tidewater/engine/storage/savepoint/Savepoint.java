@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.savepoint;
 
+import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
@@ -118,6 +119,7 @@ public record Savepoint(
      * What one stage read.
      *
      * @param topicId that of the topic which the parts' offsets belong to; version 0.1 did not keep it
+     * @param growths those that its parts read by. Its partitions are then only the homes of its keys
      */
     public record Input(
             @Field(1) String stage,
@@ -125,9 +127,10 @@ public record Savepoint(
             @Field(3) boolean isInternal,
             @Field(4) int partitions,
             @Field(5) Optional<TopicId> topicId,
-            @Field(250) List<SchemaVerdict> verdicts) {
+            @Field(250) List<SchemaVerdict> verdicts,
+            @Field(380) List<Growth> growths) {
         public Input(String stage, String topic, boolean isInternal, int partitions, Optional<TopicId> topicId) {
-            this(stage, topic, isInternal, partitions, topicId, List.of());
+            this(stage, topic, isInternal, partitions, topicId, List.of(), List.of());
         }
 
         /** Of an unknown topic of that name. */

@@ -106,7 +106,10 @@ public final class JobCall<K, V> implements Context {
     private LoadedPages loaded = LoadedPages.NONE;
     private boolean pinning;
     private @Nullable WriteSet earlierWrites;
+
+    /** The id of the one that the event was read from. */
     private int partition;
+
     private UndeclaredStates.@Nullable OfRange undeclared;
 
     /** Set once this attempt has been refused a state. It then fails, whatever the job makes of the exception. */
@@ -153,8 +156,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** Says which range its next calls are for. */
-    public void serve(int inPartition, UndeclaredStates.OfRange ofRange) {
-        partition = inPartition;
+    public void serve(UndeclaredStates.OfRange ofRange) {
         undeclared = ofRange;
     }
 
@@ -187,7 +189,9 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */
-    public Outcome run(CachedKey ofKey, Records batch, int indexInBatch, Watermark atWatermark, boolean hot) {
+    public Outcome run(
+            CachedKey ofKey, int fromPartition, Records batch, int indexInBatch, Watermark atWatermark, boolean hot) {
+        partition = fromPartition;
         key = ofKey;
         records = batch;
         index = indexInBatch;

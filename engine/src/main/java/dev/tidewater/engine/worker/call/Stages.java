@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
@@ -89,7 +90,7 @@ public final class Stages {
         Pool pool = pools.get(layout.stageOf(partition));
         JobCall<?, ?> call =
                 pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
-        call.serve(partition, ofRange);
+        call.serve(ofRange);
         call.loadUntil(versionLoads.endOf(partition));
         return call;
     }
@@ -159,6 +160,7 @@ public final class Stages {
     /** Empty for a stage that reads a Kafka topic without event time. */
     public Optional<WatermarkRule> newWatermarkRule(
             int partition,
+            PartitionHistory history,
             LongSupplier commits,
             UnaryOperator<BoundedLateness.Timestamps> guard,
             UsedTimes used,
@@ -166,7 +168,7 @@ public final class Stages {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
             return Optional.ofNullable(stage.eventTime())
-                    .map(time -> boundedLateness(stage, time, partition, commits, guard, used));
+                    .map(time -> boundedLateness(stage, time, partition, history, commits, guard, used));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
     }
@@ -181,14 +183,14 @@ public final class Stages {
             Stage<?, ?> stage,
             EventTime<?> time,
             int partition,
+            PartitionHistory history,
             LongSupplier commits,
             UnaryOperator<BoundedLateness.Timestamps> guard,
             UsedTimes used) {
         int index = layout.locate(partition).index();
-        int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
-        RecordTimes<?, ?> times = new RecordTimes<>(stage, index, partitions);
+        RecordTimes<?, ?> times = new RecordTimes<>(stage, index, history);
         return new BoundedLateness(
                 time,
                 guard.apply(times),

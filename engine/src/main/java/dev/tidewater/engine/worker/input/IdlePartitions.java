@@ -11,11 +11,12 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue.IdleClaim;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Lets the clock move an idle partition's watermark only once its end is confirmed. An empty read proves nothing, since a
@@ -30,7 +31,7 @@ final class IdlePartitions {
     private final Loop loop;
     private final Log log;
     private final Runnable onAnswer;
-    private final BitSet asking = new BitSet();
+    private final Set<Integer> asking = new HashSet<>();
     private final Map<String, FollowerWatch> watches = new HashMap<>();
 
     IdlePartitions(Loop loop, Log log, Runnable onAnswer) {
@@ -56,14 +57,14 @@ final class IdlePartitions {
 
     /** Is called after each read. The claims are taken before the question, so its answer is newer than their times. */
     void confirm(JobTopology layout, int partition, List<InputQueue> queues, long roundNanos) {
-        int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
+        int partitions = layout.inputs().get(layout.stageOf(partition)).topicPartitions();
         FollowerWatch watch =
                 watches.computeIfAbsent(layout.source(partition).topic(), topic -> new FollowerWatch(loop, log, topic));
         if (queues.stream().anyMatch(InputQueue::isGoingIdle)) {
             watch.keepUp(partitions, patienceNanos(roundNanos));
         }
         queues.forEach(queue -> heed(watch, queue, roundNanos));
-        if (asking.get(partition)) {
+        if (asking.contains(partition)) {
             return;
         }
         List<IdleClaim> claims = new ArrayList<>();
@@ -73,11 +74,11 @@ final class IdlePartitions {
         if (claims.isEmpty()) {
             return;
         }
-        asking.set(partition);
+        asking.add(partition);
         long askedNanos = loop.nanos();
         long stalls = watch.stalls();
         log.idleExtent(layout.source(partition), partitions, extent -> {
-            asking.clear(partition);
+            asking.remove(partition);
             if (extent instanceof Result.Failed || loop.nanos() - askedNanos > SLOW_NANOS) {
                 claims.forEach(this::onUnconfirmed);
             }

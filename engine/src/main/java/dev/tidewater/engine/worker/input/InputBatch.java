@@ -7,11 +7,13 @@ import dev.tidewater.engine.port.Records;
 /**
  * One read of a partition, with each key's hash. A record with no key has hash 0.
  *
+ * @param partition its id
  * @param serial counts this term's reads, in the order that they were answered
  * @param askedMillis the time of day when the read began
  * @param readJobNanos when it was answered, by {@link Loop#jobNanos}
  */
 public record InputBatch(
+        int partition,
         long serial,
         long askedMillis,
         long readNanos,
@@ -20,7 +22,7 @@ public record InputBatch(
         Records records,
         int[] hashes,
         int bytes) {
-    static InputBatch of(long serial, long askedMillis, Loop loop, long fromOffset, Records records) {
+    static InputBatch of(int partition, long serial, long askedMillis, Loop loop, long fromOffset, Records records) {
         int[] hashes = new int[records.count()];
         int bytes = 0;
         for (int i = 0; i < hashes.length; i++) {
@@ -28,6 +30,7 @@ public record InputBatch(
             hashes[i] = keyLength >= 0 ? Keys.hash(records.data(), records.keyStarts()[i], keyLength) : 0;
             bytes += Records.BYTES_PER_RECORD + keyLength + records.valueLengths()[i] + records.headerLength(i);
         }
-        return new InputBatch(serial, askedMillis, loop.nanos(), loop.jobNanos(), fromOffset, records, hashes, bytes);
+        return new InputBatch(
+                partition, serial, askedMillis, loop.nanos(), loop.jobNanos(), fromOffset, records, hashes, bytes);
     }
 }

@@ -1,8 +1,13 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.keyspace.SourceFilter;
+import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
@@ -16,6 +21,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +88,8 @@ public final class InputFetcher {
     private final PlacementWatches placements;
     private IntPredicate takesTombstones = _ -> false;
     private IntPredicate needsWholeBacklog = _ -> false;
+    private IntPredicate canFollowGrowth = _ -> false;
+    private Runnable onSighting = () -> {};
     private ReadRounds hops;
     private JobTopology layout;
     private long loanTickets;
@@ -148,6 +156,12 @@ public final class InputFetcher {
         needsWholeBacklog = stages;
     }
 
+    /** Says which stages go on after their inputs have gained partitions, and whom to tell of that. */
+    public void followGrowthOf(IntPredicate stages, Runnable report) {
+        canFollowGrowth = stages;
+        onSighting = report;
+    }
+
     private boolean guardsTombstones(int stage) {
         return takesTombstones.test(stage) && acceptsCompaction.test(stage);
     }
@@ -160,8 +174,10 @@ public final class InputFetcher {
             int first = layout.partitionOf(stage, 0);
             if (!layout.source(first).equals(before.source(first))) {
                 partitionChecks.set(stage, newCheck(stage));
-                layout.partitionsOf(stage).forEach(readsInFlight::remove);
+                int replaced = stage;
+                readsInFlight.keySet().removeIf(partition -> layout.stageOf(partition) == replaced);
             }
+            partitionChecks.get(stage).update(layout.inputs().get(stage));
         }
     }
 
@@ -189,6 +205,45 @@ public final class InputFetcher {
         return queue;
     }
 
+    /**
+     * Opens the other sources of a range whose topic has gained partitions. The caller starts every queue.
+     *
+     * @param home the range's queue, which has not been started
+     */
+    public MergedInput merge(InputQueue home, Checkpoint start, Partitioner partitioner) {
+        Range range = start.range();
+        int index = layout.locate(range.partition()).index();
+        PartitionHistory history = layout.historyOf(start.epoch(), range);
+        List<SourceQueue> sources = new ArrayList<>();
+        for (Source source : start.sources(index).toList()) {
+            InputQueue queue = source.generation() == 0
+                    ? home
+                    : open(new Range(layout.partitionOf(range, source), range.slice()), -1);
+            queue.takeOnly(new SourceFilter(history, partitioner, index, source));
+            sources.add(new SourceQueue(source, queue));
+        }
+        return new MergedInput(this, ports.loop(), sources, start.watermark());
+    }
+
+    /** Finds the confirmed ends of some partitions, by their ids, and has their queues read up to there at once. */
+    void confirmEnds(List<Integer> partitions, Consumer<Result<Map<Integer, Long>>> then) {
+        AllOf<Log.Extent> all = new AllOf<>(partitions.size(), result -> {
+            then.accept(result.map(extents -> {
+                Map<Integer, Long> ends = new TreeMap<>();
+                for (int i = 0; i < partitions.size(); i++) {
+                    ends.put(partitions.get(i), extents.get(i).end());
+                }
+                ends.forEach((partition, end) ->
+                        queues.getOrDefault(partition, List.of()).forEach(queue -> queue.onEnd(end)));
+                return ends;
+            }));
+            onInput.run();
+        });
+        for (int i = 0; i < partitions.size(); i++) {
+            ports.log().extent(layout.source(partitions.get(i)), all.part(i));
+        }
+    }
+
     public void close(InputQueue queue) {
         queues.computeIfPresent(
                 queue.partition(), (partition, open) -> open.remove(queue) && open.isEmpty() ? null : open);
@@ -200,7 +255,17 @@ public final class InputFetcher {
     }
 
     private PartitionCheck newCheck(int stage) {
-        return new PartitionCheck(ports, layout.inputs().get(stage), stakes.apply(stage), () -> serial, onInput);
+        return new PartitionCheck(
+                ports,
+                layout.inputs().get(stage),
+                stakes.apply(stage),
+                () -> serial,
+                onInput,
+                new CountWatch(
+                        ports.loop(),
+                        layout.inputs().get(stage).topicPartitions(),
+                        () -> canFollowGrowth.test(stage),
+                        () -> onSighting.run()));
     }
 
     private PartitionCheck partitionCheck(int partition) {
@@ -249,7 +314,7 @@ public final class InputFetcher {
                 }
                 if (queue.nextRecordBytes() > readBytes) {
                     // A range that cannot get to the record at once would only keep others waiting.
-                    if (queue.hasStarted() && queue.isEmpty()) {
+                    if (queue.hasStarted() && queue.isEmpty() && queue.readOffset() < queue.clearedUntil) {
                         queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;
                         borrowers.add(queue);
                     }
@@ -486,7 +551,8 @@ public final class InputFetcher {
         idlePartitions.onAnswer(result, open, rounds.intervalNanos());
         switch (result) {
             case Result.Ok<Records>(Records records) -> {
-                InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
+                InputBatch batch =
+                        InputBatch.of(partition, ++serial, askedMillis, ports.loop(), from.offset(), records);
                 for (InputQueue queue : open) {
                     if (takesTombstones.test(layout.stageOf(partition))) {
                         queue.appendTimes().ifPresent(times -> times.onRead(records.endOffset(), askedMillis));

@@ -2,11 +2,14 @@ package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.SourceFilter;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.ArrivalTimes;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -18,21 +21,17 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedCollection;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The records that one range has read and not yet processed, without other ranges' keys. */
-public final class InputQueue {
-    /** Is shown a record that is not yet at the head. Returns whether to go on. */
-    public interface Lookout {
-        boolean see(InputBatch batch, int index, Watermark before, boolean awaitsJudgement);
-    }
-
+/** The records that one range has read from one source and not yet processed, without other ranges' keys. */
+public final class InputQueue implements RangeInput {
     /** A watermark that holds if the partition has no record at this offset. */
     record IdleClaim(InputQueue queue, long offset, long watermark) {}
 
     /** The range's records in one batch. */
-    private static final class Share {
+    static final class Share {
         final InputBatch batch;
         final int[] indices;
 
@@ -96,6 +95,10 @@ public final class InputQueue {
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
     private @Nullable AppendTimes appendTimes;
+
+    /** Null unless its topic has gained partitions. */
+    private @Nullable SourceFilter filter;
+
     private long readOffset;
     private ReadEnds readEnds = ReadEnds.NONE;
 
@@ -136,6 +139,9 @@ public final class InputQueue {
     /** Its place in the line for room for a large record, or 0. */
     long loanTicket;
 
+    /** Its records from here on cannot be processed yet, since they may have to follow those of another source. */
+    long clearedUntil = Long.MAX_VALUE;
+
     /** Whether the epoch of the record before its offset has been asked for. */
     boolean lookedBack;
 
@@ -166,24 +172,46 @@ public final class InputQueue {
         readEarly.forEach(this::offer);
     }
 
+    @Override
     public Range range() {
         return range;
     }
 
+    @Override
+    public void beginTurn() {}
+
+    @Override
+    public long headRank() {
+        return position();
+    }
+
+    @Override
+    public List<AddedSource.Advance> advances() {
+        return List.of();
+    }
+
+    @Override
+    public List<SourceStatus> sourcesAt(Checkpoint committed) {
+        return List.of();
+    }
+
+    @Override
     public boolean isEmpty() {
         return shares.isEmpty();
     }
 
+    @Override
     public InputBatch headBatch() {
         return shares.getFirst().batch;
     }
 
+    @Override
     public int headIndex() {
         Share head = shares.getFirst();
         return head.indices[head.taken];
     }
 
-    /** Gives the key hashes of some of the next records, and returns how many. */
+    @Override
     public int peekHashes(int[] hashes) {
         Share head = shares.getFirst();
         int count = Math.min(hashes.length, head.count - head.taken);
@@ -193,6 +221,7 @@ public final class InputQueue {
         return count;
     }
 
+    @Override
     public void removeHead() {
         Share head = shares.getFirst();
         if (++head.taken == head.count) {
@@ -247,36 +276,36 @@ public final class InputQueue {
         return position() <= offset && offset < readOffset;
     }
 
-    /** See {@link WatermarkRule#awaitsCommit}. */
+    @Override
     public boolean awaitsCommit() {
         return rule != null && rule.awaitsCommit();
     }
 
-    /** The watermark at that position. It may cost a call of the job's function. */
+    @Override
     public long watermark() {
         return lazyWatermark().millis();
     }
 
-    /** The same, for those who may not need to know it exactly. */
+    @Override
     public Watermark lazyWatermark() {
         Share head = shares.peekFirst();
         return head == null || head.before == null ? readWatermark : head.before[head.taken];
     }
 
-    /** Whether the record at the head raises the watermark, whatever becomes of it. */
+    @Override
     public boolean headRaisesWatermark() {
         Share head = shares.getFirst();
         Watermark raised = head.raisedBy(head.taken);
         return raised != null && raised.hasReached(watermark() + 1);
     }
 
-    /** Whether the record at the head may raise the watermark, and the function has yet to be run on it. */
+    @Override
     public boolean headAwaitsJudgement() {
         Share head = shares.getFirst();
         return head.awaitsJudgement(head.taken);
     }
 
-    /** See {@link Watermark#onAccepted}. */
+    @Override
     public void onHeadAccepted() {
         Share head = shares.getFirst();
         Watermark raised = head.raisedBy(head.taken);
@@ -285,7 +314,7 @@ public final class InputQueue {
         }
     }
 
-    /** The watermark once all that is queued has been processed. */
+    @Override
     public long readWatermark() {
         return readWatermark.millis();
     }
@@ -294,12 +323,12 @@ public final class InputQueue {
         return distance(position(), endOffset);
     }
 
-    /** How long this term has known of the record at a committed offset, read or not. The offset must not go back. */
-    public long ageNanos(long committedOffset, long nowNanos) {
-        return heldBack && isEmpty() ? 0 : arrivals.ageNanos(committedOffset, nowNanos);
+    @Override
+    public long ageNanos(Checkpoint committed, long nowNanos) {
+        return heldBack && isEmpty() ? 0 : arrivals.ageNanos(committed.offset(), nowNanos);
     }
 
-    /** How long events may have waited unseen, since it has run dry and no read succeeds. */
+    @Override
     public long unreadNanos(long nowNanos) {
         long sinceNanos = nowNanos - offeredNanos;
         return isEmpty() && sinceNanos > LONGEST_IDLE_READ_NANOS ? sinceNanos : 0;
@@ -310,16 +339,17 @@ public final class InputQueue {
         return PreloadOffsets.contains(offset) ? Math.max(1, end) : Math.max(0, end - offset);
     }
 
-    /**
-     * For operators: how far its partition goes on beyond a committed offset. Unlike {@link #lag}, it goes on growing while nothing
-     * is read. It is unknown before the first answer from Kafka, and once records go to partitions that no range reads.
-     */
+    @Override
+    public long reportedLag(Checkpoint committed) {
+        return reportedLag(committed.offset());
+    }
+
     public long reportedLag(long committedOffset) {
         long end = Math.max(endOffset, watchedEnd);
         return end == UNSEEN || isBlocked() ? RangeStatus.UNKNOWN : distance(committedOffset, end);
     }
 
-    /** What it waits for once it has been emptied, unless it is at the end of its partition. */
+    @Override
     public Optional<Wait> waitsFor() {
         if (problem.isPresent() || isBlocked() || endOffset == UNSEEN) {
             return Optional.of(Wait.INPUT);
@@ -336,6 +366,7 @@ public final class InputQueue {
         return partitionCheck;
     }
 
+    @Override
     public RangeStatus.Reading reading() {
         return reading;
     }
@@ -344,6 +375,7 @@ public final class InputQueue {
         return partitionCheck.topic();
     }
 
+    @Override
     public Optional<Problem> problem() {
         return isBlocked() ? partitionCheck.problem() : readProblem().or(partitionCheck::problem);
     }
@@ -352,21 +384,27 @@ public final class InputQueue {
         return problem.or(() -> idleProblem).or(() -> rule == null ? Optional.empty() : rule.problem(topic()));
     }
 
-    /** Shows each record once, in order, with the watermark that it will have at the head. */
+    @Override
     public void lookAhead(Lookout lookout) {
         for (Share share : shares) {
             share.seen = Math.max(share.seen, share.taken);
             while (share.seen < share.count) {
                 int next = share.seen++;
                 Watermark watermark = share.before == null ? readWatermark : share.before[next];
-                if (!lookout.see(share.batch, share.indices[next], watermark, share.awaitsJudgement(next))) {
+                int index = share.indices[next];
+                if (!lookout.see(
+                        share.batch,
+                        index,
+                        share.batch.records().offsets()[index],
+                        watermark,
+                        share.awaitsJudgement(next))) {
                     return;
                 }
             }
         }
     }
 
-    /** The first watermark at or past a time that the head will have. The time must not be past {@link #readWatermark}. */
+    @Override
     public long watermarkReaching(long millis) {
         for (Share share : shares) {
             if (share.before != null && share.before[share.count - 1].hasReached(millis)) {
@@ -384,6 +422,26 @@ public final class InputQueue {
 
     int partition() {
         return range.partition();
+    }
+
+    /** Must come before {@link #start}. */
+    void takeOnly(SourceFilter own) {
+        filter = own;
+    }
+
+    /** Oldest first. */
+    SequencedCollection<Share> shares() {
+        return shares;
+    }
+
+    /** Its partition is known to go at least this far. */
+    long seenEnd() {
+        return Math.max(endOffset, readOffset);
+    }
+
+    /** Says that its partition goes this far, so that it reads on at once. */
+    void onEnd(long offset) {
+        endOffset = Math.max(endOffset, offset);
     }
 
     long readOffset() {
@@ -567,7 +625,7 @@ public final class InputQueue {
         int[] indices = new int[batch.records().count()];
         int count = 0;
         for (int i = 0; i < indices.length; i++) {
-            if (isOwn(batch.hashes()[i], batch.records().offsets()[i])) {
+            if (isOwn(batch, i)) {
                 indices[count++] = i;
             }
         }
@@ -600,7 +658,7 @@ public final class InputQueue {
                     ? readWatermark
                     : readWatermark.raisedTo(from.source().watermarkAt(offset));
             readWatermark = clock.raise(before, after, records, i);
-            if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
+            if (isOwn(batch, i) && (!whole || clock.isEvent(records, i))) {
                 beforeEach[count] = before;
                 afterEach[count] = readWatermark;
                 indices[count++] = i;
@@ -619,9 +677,15 @@ public final class InputQueue {
         return new Share(batch, indices, beforeEach, afterEach, count, untilOffset);
     }
 
-    private boolean isOwn(int hash, long offset) {
+    private boolean isOwn(InputBatch batch, int index) {
+        Records records = batch.records();
+        int hash = batch.hashes()[index];
+        long offset = records.offsets()[index];
         return range.slice().contains(hash)
                 && offset >= readOffset
-                && (start == null || offset >= start.offsetOf(hash));
+                && (start == null || offset >= start.offsetOf(hash))
+                && (filter == null
+                        || filter.takes(
+                                records.data(), records.keyStarts()[index], records.keyLengths()[index], hash, offset));
     }
 }

@@ -7,6 +7,8 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.GrowthSighting;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -17,12 +19,13 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
- * Stops a stage whose input has gained partitions, since the records in those are never read.
+ * Stops a stage whose input has gained partitions, until the job reads those too.
  *
  * <p>A stage with event time would move its watermark past them, so it may use a read only once the brokers have said,
  * after that read, that the topic has not grown. Without event time, each key's results are still those of a prefix of its
  * records, so a look every second is enough. Such a stage asks the brokers only about a record that seems misplaced, since
- * rejecting all that are right for the grown topic would throw much of its input away.
+ * rejecting all that are right for the grown topic would throw much of its input away. Once it has followed a growth it asks after every read,
+ * since a key can then come back to a partition, and that record must wait for those which the key had elsewhere.
  */
 public final class PartitionCheck {
     /** What growth would do to a stage. */
@@ -45,9 +48,10 @@ public final class PartitionCheck {
     /** A description lists every partition, so large ones are asked for less often. */
     private static final long LOOK_NANOS_PER_PARTITION = Duration.ofMillis(10).toNanos();
 
+    private static final long RECOUNT_NANOS = Duration.ofMillis(50).toNanos();
+
     private final Ports ports;
-    private final JobTopology.Input input;
-    private final Stake stake;
+    private final CountWatch counts;
     private final LongSupplier latestSerial;
     private final Runnable onAnswer;
     private final Backoff backoff;
@@ -55,23 +59,47 @@ public final class PartitionCheck {
     /** What is to run if the next question finds no growth. */
     private List<Runnable> waiting = new ArrayList<>();
 
+    private JobTopology.Input input;
+    private Stake stake;
     private boolean asking;
     private long confirmedSerial;
     private long requestedSerial;
     private boolean looking;
     private long lookedNanos;
     private boolean grown;
-    private Problem finding;
+    private Optional<Problem> recreation = Optional.empty();
 
-    PartitionCheck(Ports ports, JobTopology.Input input, Stake stake, LongSupplier latestSerial, Runnable onAnswer) {
+    PartitionCheck(
+            Ports ports,
+            JobTopology.Input input,
+            Stake stake,
+            LongSupplier latestSerial,
+            Runnable onAnswer,
+            CountWatch counts) {
+        this.counts = counts;
         this.ports = ports;
         this.input = input;
-        this.stake = stake;
+        this.stake = input.state().growths().isEmpty() ? stake : Stake.WRONG_RESULTS;
         this.latestSerial = latestSerial;
         this.onAnswer = onAnswer;
         this.backoff = new Backoff(ports.loop());
-        this.lookedNanos = ports.loop().nanos() - LOOK_NANOS - LOOK_NANOS_PER_PARTITION * input.partitions();
-        this.finding = growth("more");
+        this.lookedNanos = ports.loop().nanos() - LOOK_NANOS - LOOK_NANOS_PER_PARTITION * input.topicPartitions();
+    }
+
+    /** Takes in a later state of the same topic. The ranges that read it by an earlier number have all been succeeded. */
+    void update(JobTopology.Input next) {
+        boolean follows = next.topicPartitions() > input.topicPartitions();
+        input = next;
+        if (follows) {
+            stake = Stake.WRONG_RESULTS;
+            counts.onFollowed(next.topicPartitions());
+            grown = counts.latest() > next.topicPartitions();
+            ask();
+        }
+    }
+
+    public List<GrowthSighting> sightings() {
+        return counts.sightings();
     }
 
     /** Whether the topic was unchanged after this batch was read. If that is not known, it sets about finding out. */
@@ -87,7 +115,7 @@ public final class PartitionCheck {
         return false;
     }
 
-    /** Once it has, the stage does nothing more. */
+    /** If it has, the stage does nothing until the job has followed. */
     boolean hasGrown() {
         return grown;
     }
@@ -98,7 +126,7 @@ public final class PartitionCheck {
 
     Optional<Problem> problem() {
         if (grown) {
-            return Optional.of(finding);
+            return recreation.or(() -> Optional.of(growth()));
         }
         return backoff.problem()
                 .map(why -> InputProblem.INPUT_UNAVAILABLE.of(
@@ -108,7 +136,7 @@ public final class PartitionCheck {
                                 + ". Check the brokers, and that this worker can reach them all"));
     }
 
-    /** Runs an action once a read that has just been answered may be used, which is never if the topic has grown. */
+    /** Runs an action once a read that has just been answered may be used, which is not while the topic has partitions that the job does not read. */
     void admit(Runnable use) {
         if (stake == Stake.WRONG_RESULTS) {
             whenUnchanged(use);
@@ -118,11 +146,30 @@ public final class PartitionCheck {
     }
 
     void lookIfDue() {
-        long intervalNanos = Math.max(LOOK_NANOS, LOOK_NANOS_PER_PARTITION * input.partitions());
-        if (stake == Stake.NOTHING || looking || ports.loop().nanos() - lookedNanos < intervalNanos) {
+        long intervalNanos = Math.max(LOOK_NANOS, LOOK_NANOS_PER_PARTITION * input.topicPartitions());
+        if (stake != Stake.NOTHING && ports.loop().nanos() - lookedNanos >= intervalNanos) {
+            look();
+        }
+    }
+
+    /** The stage waits for the new number, which some brokers may not have heard yet. */
+    private void lookUntilCounted() {
+        if (awaitsCount() && counts.canFollow()) {
+            look();
+            ports.loop().schedule(RECOUNT_NANOS, this::lookUntilCounted);
+        }
+    }
+
+    private boolean awaitsCount() {
+        return grown && recreation.isEmpty() && counts.latest() == input.topicPartitions();
+    }
+
+    private void look() {
+        if (looking) {
             return;
         }
         looking = true;
+        long askedNanos = ports.loop().nanos();
         ports.log().describeTopic(input.topic(), result -> {
             looking = false;
             lookedNanos = ports.loop().nanos();
@@ -131,23 +178,24 @@ public final class PartitionCheck {
             }
             if (topic.id().contradicts(input.state().topicId())) {
                 // A stage that has seen growth reads no more, so no failed read would tell of this.
-                finding = InputProblems.recreated("topic " + input.topic() + " was deleted and created again", input);
-            } else if (topic.partitions() > input.partitions()) {
-                finding = growth(Integer.toString(topic.partitions()));
+                recreation = Optional.of(
+                        InputProblems.recreated("topic " + input.topic() + " was deleted and created again", input));
+            } else if (topic.partitions() > input.topicPartitions()) {
+                counts.onCount(topic.partitions(), askedNanos);
                 onGrown();
+            } else if (!grown) {
+                counts.onCount(topic.partitions(), askedNanos);
             }
         });
     }
 
     private void whenUnchanged(Runnable action) {
-        if (!grown) {
-            waiting.add(action);
-            ask();
-        }
+        waiting.add(action);
+        ask();
     }
 
     private void ask() {
-        if (asking || waiting.isEmpty()) {
+        if (asking || grown || waiting.isEmpty()) {
             return;
         }
         asking = true;
@@ -155,12 +203,18 @@ public final class PartitionCheck {
         ports.loop().schedule(0, () -> {
             List<Runnable> covered = waiting;
             waiting = new ArrayList<>();
-            Partition firstNew = new Partition(input.topic(), input.partitions());
+            Partition firstNew = new Partition(input.topic(), input.topicPartitions());
+            long askedNanos = ports.loop().nanos();
             backoff.<Boolean>persist(then -> ports.log().exists(firstNew, then), exists -> {
                 asking = false;
                 if (exists || grown) {
-                    onGrown();
+                    waiting.addAll(0, covered);
+                    if (firstNew.index() == input.topicPartitions()) {
+                        onGrown();
+                    }
+                    ask();
                 } else {
+                    counts.onCount(firstNew.index(), askedNanos);
                     covered.forEach(Runnable::run);
                     onAnswer.run();
                     ask();
@@ -172,13 +226,25 @@ public final class PartitionCheck {
     private void onGrown() {
         if (!grown) {
             ports.witness().saw(CoverageMark.INPUT_GAINED_PARTITIONS);
+            grown = true;
+            lookUntilCounted();
         }
-        grown = true;
-        waiting.clear();
         onAnswer.run();
     }
 
-    private Problem growth(String count) {
+    private Problem growth() {
+        String count = counts.latest() > input.topicPartitions() ? Integer.toString(counts.latest()) : "more";
+        if (counts.canFollow()) {
+            String command = "tidewater follow-input --stage " + CallSite.quoted(input.stage());
+            return InputProblem.INPUT_GREW
+                    .of(
+                            input.topic(),
+                            "topic " + input.topic() + " has " + count + " partitions but had "
+                                    + input.topicPartitions()
+                                    + ", so keys now go elsewhere. The stage waits until the job reads them all. If that does not happen within seconds, '"
+                                    + command + "' says why, and how to go on")
+                    .withRemedy(command);
+        }
         String text = "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
                 + " when the job began, so keys now go elsewhere. The stage is blocked. To keep its state, run"
                 + " 'tidewater savepoint take --stop' and start a new job with --from-savepoint";

@@ -35,7 +35,7 @@ final class CallRunner {
     private final RangeCache cache;
     private final ParkedCopies copies;
     private final int partition;
-    private final Verdicts verdicts;
+    private final PartitionParts parts;
     private final Epoch epoch;
     private final UndeclaredStates.OfRange undeclared;
     private final Predicate<PendingCall> isHead;
@@ -63,7 +63,7 @@ final class CallRunner {
         this.cache = cache;
         this.copies = workshop.facilities().memory().parkedCopies();
         this.partition = partition;
-        this.verdicts = new Verdicts(workshop, partition);
+        this.parts = new PartitionParts(workshop);
         this.epoch = epoch;
         this.undeclared = undeclared;
         this.isHead = isHead;
@@ -147,7 +147,7 @@ final class CallRunner {
 
     private void enter(PendingCall pending) {
         switch (pending.work) {
-            case OfEvent event -> workshop.running().enter(partition, event.offset());
+            case OfEvent event -> workshop.running().enter(event.batch().partition(), event.offset());
             case OfTimer timer -> workshop.running().enter(partition, timer.timer());
         }
     }
@@ -166,7 +166,13 @@ final class CallRunner {
         call.pinWhatItReads();
         return switch (pending.work) {
             case OfEvent event ->
-                call.run(pending.key.cached, event.batch().records(), event.index(), pending.watermark, hot);
+                call.run(
+                        pending.key.cached,
+                        event.batch().partition(),
+                        event.batch().records(),
+                        event.index(),
+                        pending.watermark,
+                        hot);
             case OfTimer timer ->
                 call.fire(pending.key.cached, timer.timer(), pending.watermark.millis(), timer.nowMillis());
         };
@@ -184,12 +190,13 @@ final class CallRunner {
     boolean isForbidden(PendingCall pending) {
         return (!workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending)))
                 || (pending.work instanceof OfEvent event
-                        && verdicts.rejectsUnread(event.batch().records(), event.index()));
+                        && parts.verdictsOn(event.batch().partition())
+                                .rejectsUnread(event.batch().records(), event.index()));
     }
 
     CallSite siteOf(PendingCall pending) {
         return switch (pending.work) {
-            case OfEvent event -> stages.siteOf(partition, event.offset());
+            case OfEvent event -> stages.siteOf(event.batch().partition(), event.offset());
             case OfTimer timer -> stages.siteOf(partition, timer.timer());
         };
     }

@@ -14,7 +14,7 @@ import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.input.InputBatch;
-import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
@@ -45,7 +45,7 @@ final class CallWindow {
     private final int partition;
     private final RunningCall running;
     private final Loop loop;
-    private final InputQueue input;
+    private final RangeInput input;
     private final RangeCache cache;
     private final @Nullable RangeTimers timers;
     private final RangeKeys keys;
@@ -69,7 +69,7 @@ final class CallWindow {
     CallWindow(
             TaskContext workshop,
             Epoch epoch,
-            InputQueue input,
+            RangeInput input,
             RangeCache cache,
             @Nullable RangeTimers timers,
             RangeKeys keys,
@@ -131,15 +131,16 @@ final class CallWindow {
             return takeTurn(pending, hot);
         }
         InputBatch batch = input.headBatch();
-        Watermark watermark = input.lazyWatermark();
+        Watermark watermark = keys.watermarkForEventOf(key, input.lazyWatermark());
         if (input.headAwaitsJudgement()) {
             running.markJudging(spare);
         }
-        running.enter(partition, batch.records().offsets()[input.headIndex()]);
+        running.enter(batch.partition(), batch.records().offsets()[input.headIndex()]);
         spareHoldsEvent = true;
-        Outcome outcome = running.leave(spare.run(key, batch.records(), input.headIndex(), watermark, hot));
+        Outcome outcome =
+                running.leave(spare.run(key, batch.partition(), batch.records(), input.headIndex(), watermark, hot));
         return outcome instanceof Outcome.Waits
-                ? park(calls.addEvent(key, batch, input.headIndex(), watermark, nowMillis), outcome)
+                ? park(calls.addEvent(key, batch, input.headIndex(), input.headRank(), watermark, nowMillis), outcome)
                 : outcome;
     }
 
@@ -231,7 +232,7 @@ final class CallWindow {
     /** Discards every call that has not retired. Whoever reads their records again makes them again. */
     void close() {
         calls.all().forEach(this::discard);
-        calls.forgetLastEventOffset();
+        calls.forgetLastEventRank();
     }
 
     private Outcome takeTurn(PendingCall pending, boolean hot) {
@@ -321,13 +322,14 @@ final class CallWindow {
 
     /** Returns whether it found any. A key's later events are started only if they are likely to miss. */
     private boolean searchEvents() {
-        long before = calls.lastEventOffset();
+        long before = calls.lastEventRank();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
             long wallMillis = timers == null ? 0 : timers.nowMillis();
-            input.lookAhead((batch, index, watermark, awaitsJudgement) -> {
-                CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
+            input.lookAhead((batch, index, rank, watermark, awaitsJudgement) -> {
+                CachedKey key = rank > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
-                    PendingCall pending = calls.addEvent(key, batch, index, watermark, wallMillis);
+                    PendingCall pending = calls.addEvent(
+                            key, batch, index, rank, keys.watermarkForEventOf(key, watermark), wallMillis);
                     pending.awaitsJudgement = awaitsJudgement;
                     if (pending.key.events.size() == 1 || pending.key.misses) {
                         enqueue(pending, eventsToStart);
@@ -336,7 +338,7 @@ final class CallWindow {
                 return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
             });
         }
-        return calls.lastEventOffset() != before;
+        return calls.lastEventRank() != before;
     }
 
     /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */

@@ -7,7 +7,6 @@ import dev.tidewater.engine.worker.cache.RunAheadBudget;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.input.InputBatch;
-import dev.tidewater.engine.worker.input.InputQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -38,8 +37,11 @@ final class PendingCall {
     /** What is to be run. */
     sealed interface Work {}
 
-    /** @param nowMillis the processing-time timers that are due by then go before it, and no later ones */
-    record OfEvent(InputBatch batch, int index, long nowMillis) implements Work {
+    /**
+     * @param rank see {@link RangeInput#headRank}
+     * @param nowMillis the processing-time timers that are due by then go before it, and no later ones
+     */
+    record OfEvent(InputBatch batch, int index, long rank, long nowMillis) implements Work {
         long offset() {
             return batch.records().offsets()[index];
         }
@@ -106,7 +108,7 @@ final class PendingCall {
     /** The one that the job sees. */
     Watermark watermark;
 
-    /** See {@link InputQueue#headAwaitsJudgement}. */
+    /** See {@link RangeInput#headAwaitsJudgement}. */
     boolean awaitsJudgement;
 
     Phase phase = Phase.IDLE;

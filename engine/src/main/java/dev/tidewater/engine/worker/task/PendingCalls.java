@@ -9,7 +9,7 @@ import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RunAheadBudget;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.input.InputBatch;
-import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import java.nio.ByteBuffer;
@@ -38,7 +38,7 @@ final class PendingCalls {
                     pending -> ((OfTimer) pending.work).timer().timer().atMillis())
             .thenComparingInt(pending -> KeyGroups.of(pending.key.cached.hash()));
 
-    private final InputQueue input;
+    private final RangeInput input;
     private final @Nullable RangeTimers timers;
     private final ServiceRequests services;
     private final boolean isKeyed;
@@ -55,7 +55,7 @@ final class PendingCalls {
     /** The same for a stage that keeps no state, where one cached key stands for all. */
     private final Map<ByteBuffer, PendingCall.Key> recordKeys = new HashMap<>();
 
-    private long lastEventOffset = -1;
+    private long lastEventRank = -1;
     private long latestNowMillis;
 
     /** While any processing-time timer is pending, both clocks stand where they were when the first was added. */
@@ -64,7 +64,7 @@ final class PendingCalls {
     private long frozenWatermark;
     private long frozenNowMillis;
 
-    PendingCalls(TaskContext workshop, InputQueue input, @Nullable RangeTimers timers) {
+    PendingCalls(TaskContext workshop, RangeInput input, @Nullable RangeTimers timers) {
         this.input = input;
         this.timers = timers;
         this.services = workshop.services();
@@ -85,12 +85,12 @@ final class PendingCalls {
         return processingTimers > 0;
     }
 
-    long lastEventOffset() {
-        return lastEventOffset;
+    long lastEventRank() {
+        return lastEventRank;
     }
 
-    void forgetLastEventOffset() {
-        lastEventOffset = -1;
+    void forgetLastEventRank() {
+        lastEventRank = -1;
     }
 
     /** Event-time timers up to this go before the next event. */
@@ -110,7 +110,7 @@ final class PendingCalls {
     @Nullable
     PendingCall ofNextEvent() {
         PendingCall first = events.peekFirst();
-        return first != null && ((OfEvent) first.work).offset() == input.position() ? first : null;
+        return first != null && ((OfEvent) first.work).rank() == input.headRank() ? first : null;
     }
 
     @Nullable
@@ -135,12 +135,12 @@ final class PendingCalls {
     }
 
     /** Events must be added in order. */
-    PendingCall addEvent(CachedKey key, InputBatch batch, int index, Watermark watermark, long nowMillis) {
+    PendingCall addEvent(CachedKey key, InputBatch batch, int index, long rank, Watermark watermark, long nowMillis) {
         // The time of day can jump back.
         latestNowMillis = Math.max(nowMillis, events.isEmpty() ? nowMillis(nowMillis) : latestNowMillis);
-        OfEvent event = new OfEvent(batch, index, latestNowMillis);
+        OfEvent event = new OfEvent(batch, index, rank, latestNowMillis);
         PendingCall pending = add(key, event, watermark, eventShare);
-        lastEventOffset = event.offset();
+        lastEventRank = rank;
         events.add(pending);
         pending.earlier = pending.key.events.peekLast();
         if (pending.earlier != null) {

@@ -1,11 +1,12 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.input.InputBatch;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the key of each of a range's records, and tells which records have none that belongs here. */
@@ -16,13 +17,13 @@ final class RangeKeys {
     private final JobCall<?, ?> call;
     private final RangeCache cache;
     private final int partition;
-    private final IntToLongFunction watermarkOfHash;
+    private final Checkpoint start;
 
-    RangeKeys(JobCall<?, ?> call, RangeCache cache, int partition, IntToLongFunction watermarkOfHash) {
+    RangeKeys(JobCall<?, ?> call, RangeCache cache, int partition, Checkpoint start) {
         this.call = call;
         this.cache = cache;
         this.partition = partition;
-        this.watermarkOfHash = watermarkOfHash;
+        this.start = start;
     }
 
     /** Null for a record that the job's function is not called for. */
@@ -50,7 +51,16 @@ final class RangeKeys {
      * on while that of the pending timers stands still.
      */
     long leastWatermarkOf(CachedKey key) {
-        return watermarkOfHash.applyAsLong(key.hash());
+        return leastWatermarkOf(key.hash());
+    }
+
+    long leastWatermarkOf(int hash) {
+        return start.watermarkOf(hash);
+    }
+
+    /** With several sources, a key can have an event in one while the range has yet to catch up with it in another. */
+    Watermark watermarkForEventOf(CachedKey key, Watermark ofRange) {
+        return start.added().isEmpty() ? ofRange : ofRange.raisedTo(leastWatermarkOf(key));
     }
 
     private boolean isMisplaced(Records records, int index) {

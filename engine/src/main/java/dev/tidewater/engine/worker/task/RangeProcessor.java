@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.StoreProblem;
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -34,6 +35,7 @@ import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.PlacementWatch;
+import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinState;
@@ -63,8 +65,11 @@ public final class RangeProcessor {
     private final Loop loop;
     private final TermCounters tally;
     private final Sampler sampler;
-    private final DeadLetterWriter rejects;
-    private final InputQueue input;
+    private final RangeInput input;
+
+    /** The source that reads its own partition. That is all of its input, unless the topic has gained partitions. */
+    private final InputQueue home;
+
     private final RangeState state;
     private final RangeCache cache;
     private final RangeKeys keys;
@@ -72,7 +77,7 @@ public final class RangeProcessor {
     private final CallWindow window;
     private final LoadMeter load;
     private final Blockage blockage;
-    private final Verdicts verdicts;
+    private final PartitionParts parts;
     private final ChangedCells changes;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
@@ -89,11 +94,17 @@ public final class RangeProcessor {
     private boolean leftOut;
     private long stopOffset;
     private long stopWatermark;
+    private long stopHomeWatermark;
+    private List<AddedSource.Advance> stopAdvances = List.of();
+
+    /** The highest that its calls have seen in a commit that counts. With several sources, a checkpoint's can be higher. */
+    private long countedWatermark;
 
     RangeProcessor(
             TaskContext workshop,
             Checkpoint start,
-            InputQueue input,
+            InputQueue home,
+            RangeInput input,
             RangeState state,
             @Nullable InputProgress progress) {
         this.workshop = workshop;
@@ -104,7 +115,8 @@ public final class RangeProcessor {
         int partition = start.range().partition();
         JobTopology layout = workshop.stages().layout();
         JobCall<?, ?> call = workshop.stages().of(partition);
-        this.rejects = new DeadLetterWriter(call.stage(), layout.locate(partition), workshop.draft(), tally);
+        this.home = home;
+        this.countedWatermark = start.watermark();
         this.input = input;
         this.state = state;
         this.cache = state.cache();
@@ -114,13 +126,13 @@ public final class RangeProcessor {
         this.timers = layout.hasTimers(partition) || join != null
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes, join)
                 : null;
-        this.keys = new RangeKeys(call, cache, partition, start::watermarkOf);
+        this.keys = new RangeKeys(call, cache, partition, start);
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
-        this.verdicts = new Verdicts(workshop, partition);
+        this.parts = new PartitionParts(workshop);
         this.blockage = new Blockage(workshop.facilities(), start);
         workshop.skips().onInherited(start.skippedTimers());
     }
@@ -140,9 +152,10 @@ public final class RangeProcessor {
 
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
-        if (input.isBlocked() || awaitsTables()) {
+        if (home.isBlocked() || awaitsTables()) {
             return false;
         }
+        input.beginTurn();
         if (!input.isEmpty()) {
             InputBatch batch = input.headBatch();
             long sentMillis = batch.records().timestamps()[input.headIndex()];
@@ -161,7 +174,8 @@ public final class RangeProcessor {
         if (timers != null) {
             timers.deleteFired();
         }
-        if (input.position() != sealed.offset()
+        if (home.position() != sealed.offset()
+                || !unsealedAdvances().isEmpty()
                 || !changes.isEmpty()
                 || input.awaitsCommit()
                 || unsealedFutureRecord().isPresent()) {
@@ -183,10 +197,12 @@ public final class RangeProcessor {
 
     void tick() {
         state.tick();
+        Checkpoint reached =
+                sealed.advancedTo(position(), sealed.source().watermark()).advancedBy(advances());
         load.tick(
                 loop.nanos(),
-                position(),
-                PreloadOffsets.contains(position()) ? RangeStatus.UNKNOWN : input.reportedLag(position()));
+                reached.totalOffset(),
+                PreloadOffsets.contains(position()) ? RangeStatus.UNKNOWN : input.reportedLag(reached));
         if (join != null && !stopped && join.tick(Objects.requireNonNull(timers).peek(), loop.nanos())) {
             workshop.stages().joins().wantProgress();
         }
@@ -202,33 +218,40 @@ public final class RangeProcessor {
     void stop() {
         stopOffset = position();
         stopWatermark = watermark();
+        stopHomeWatermark = home.watermark();
+        stopAdvances = input.advances();
         stopped = true;
         window.close();
     }
 
-    /** Drops the calls that are under way, and has all that is queued read again. */
-    void rewind(Optional<WatermarkRule> rule) {
+    /** Drops the calls that are under way, and returns where its sources must be read again from. */
+    Checkpoint rewind() {
         window.close();
-        input.start(sealed.advancedTo(position(), watermark()).withReadEnds(input.readEnds().stream()), rule);
+        return sealed.advancedTo(position(), home.watermark())
+                .withReadEnds(home.readEnds().stream())
+                .advancedBy(advances());
     }
 
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
         long offset = position();
-        long watermark = watermark();
-        List<LeaderEpochEnd> readEnds = input.readEnds();
+        long watermark = stopped ? stopHomeWatermark : home.watermark();
+        long seenWatermark = watermark();
+        List<AddedSource.Advance> added = unsealedAdvances();
+        List<LeaderEpochEnd> readEnds = home.readEnds();
         boolean firstSight = sealed.source().readEnds().isEmpty() && !readEnds.isEmpty();
         Optional<FutureRecord> future = unsealedFutureRecord();
         // Only restatements carry it. An earlier time is still true of a later offset.
-        long unreadSinceMillis = input.unreadSinceMillis(offset);
+        long unreadSinceMillis = home.unreadSinceMillis(offset);
         if (sealed.source().unreadSinceMillis() == 0 && unreadSinceMillis != 0) {
             workshop.committer().restateSoon();
         }
         if (offset == sealed.offset()
-                && watermark == sealed.watermark()
+                && watermark == sealed.source().watermark()
+                && added.isEmpty()
                 && changes.isEmpty()
                 && !firstSight
                 && future.isEmpty()) {
-            sealed = sealed.withUnreadSince(unreadSinceMillis, input.loadEnd());
+            sealed = sealed.withUnreadSince(unreadSinceMillis, home.loadEnd());
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
@@ -240,9 +263,9 @@ public final class RangeProcessor {
             workshop.committer().afterNextCommit(workshop.committer()::restateSoon);
         }
         byte[] groups = changes.drain();
-        JournalRecord.Section section =
-                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes);
-        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis, input.loadEnd());
+        JournalRecord.Section section = new JournalRecord.Section(
+                sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes, added);
+        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis, home.loadEnd());
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
@@ -251,14 +274,28 @@ public final class RangeProcessor {
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();
         workshop.committer().afterNextCommit(() -> {
-            counted = counted.advancedTo(offset, watermark);
+            counted = counted.advancedTo(offset, watermark).advancedBy(added);
+            countedWatermark = seenWatermark;
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
         return Optional.of(section);
     }
 
+    private List<AddedSource.Advance> unsealedAdvances() {
+        if (sealed.added().isEmpty()) {
+            return List.of();
+        }
+        return advances().stream()
+                .filter(advance -> advance.isNewsTo(sealed.in(advance.source()).source()))
+                .toList();
+    }
+
+    private List<AddedSource.Advance> advances() {
+        return stopped ? stopAdvances : input.advances();
+    }
+
     private Optional<FutureRecord> unsealedFutureRecord() {
-        return input.futureRecord()
+        return home.futureRecord()
                 .filter(record -> !sealed.source().futureRecords().contains(record));
     }
 
@@ -292,7 +329,9 @@ public final class RangeProcessor {
 
     /** No crash can take this back, so even a stale read may go by it. */
     public long committedWatermarkOf(int hash) {
-        return counted.watermarkOf(hash);
+        return counted.added().isEmpty()
+                ? counted.watermarkOf(hash)
+                : Math.max(countedWatermark, keys.leastWatermarkOf(hash));
     }
 
     /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
@@ -305,14 +344,14 @@ public final class RangeProcessor {
 
     /** The age of the oldest event that no commit has answered yet, or 0 if there is none. {@link #waitsFor} says why it waits. */
     public long oldestEventNanos(long nowNanos) {
-        return input.ageNanos(counted.offset(), nowNanos);
+        return input.ageNanos(counted, nowNanos);
     }
 
     public Optional<Demand> demand() {
         return load.demand(sealed.epoch());
     }
 
-    /** See {@link InputQueue#unreadNanos}. */
+    /** See {@link RangeInput#unreadNanos}. */
     public long unreadNanos(long nowNanos) {
         return input.unreadNanos(nowNanos);
     }
@@ -323,8 +362,8 @@ public final class RangeProcessor {
                 sealed.range(),
                 sealed.epoch(),
                 state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
-                counted.offset(),
-                input.reportedLag(counted.offset()),
+                counted.totalOffset(),
+                input.reportedLag(counted),
                 Optional.of(firedThrough()).filter(millis -> millis != WatermarkRule.NONE),
                 load.rates(),
                 state.lineage().bytes(),
@@ -337,7 +376,9 @@ public final class RangeProcessor {
                 blockage.site().or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
-                input.reading());
+                input.reading(),
+                input.sourcesAt(counted),
+                home.partitionCheck().sightings());
     }
 
     private Optional<Problem> joinProblem() {
@@ -361,7 +402,11 @@ public final class RangeProcessor {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
-        return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+        boolean isCounted = position() == counted.offset()
+                && advances().stream()
+                        .allMatch(advance ->
+                                advance.offset() == counted.in(advance.source()).offset());
+        return isCounted ? input.waitsFor() : Optional.of(Wait.COMMIT);
     }
 
     /** It may begin a load of timers, and say so only when it is asked again. */
@@ -382,7 +427,7 @@ public final class RangeProcessor {
     }
 
     private long position() {
-        return stopped ? stopOffset : input.position();
+        return stopped ? stopOffset : home.position();
     }
 
     private long watermark() {
@@ -450,7 +495,7 @@ public final class RangeProcessor {
         if (key == null) {
             return keys.hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
         }
-        if (verdicts.rejectsUnread(records, index)) {
+        if (parts.verdictsOn(batch.partition()).rejectsUnread(records, index)) {
             window.skipEvent();
             return reject(records, index, Verdicts.REASON);
         }
@@ -460,7 +505,7 @@ public final class RangeProcessor {
                 yield accept(key);
             }
             case Outcome.Waits _ -> false;
-            case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
+            case Outcome.Late _ -> rejectsOfHead().addLate(records, index, input.watermark()) && accept(key);
             case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
             case Outcome.Rejected(String reason) ->
                 reject(
@@ -500,6 +545,7 @@ public final class RangeProcessor {
     }
 
     private boolean onUnknownSchema(UnknownSchemaException unknown, Records records, int index) {
+        Verdicts verdicts = parts.verdictsOn(input.headBatch().partition());
         if (verdicts.rejectsUnknown(records, index)) {
             return reject(records, index, Verdicts.REASON);
         }
@@ -509,8 +555,8 @@ public final class RangeProcessor {
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
-        boolean rejected =
-                input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
+        boolean rejected = home.partitionCheck().isUnchangedAfter(batch)
+                && reject(batch.records(), index, rejectsOfHead().misplaced());
         if (rejected) {
             placement.onMisplaced(
                     batch.records(), index, siteOfHead().partition().index());
@@ -542,8 +588,8 @@ public final class RangeProcessor {
             case Outcome.Rejected(String reason) -> {
                 Optional<JoinState.HeldEvent> held = window.headCall().releasedEvent();
                 boolean isSetAside = held.isPresent()
-                        ? rejects.add(key.bytes(), held.get(), reason)
-                        : rejects.add(due.get(), input.position(), reason);
+                        ? rejectsAtHome().add(key.bytes(), held.get(), reason)
+                        : rejectsAtHome().add(due.get(), home.position(), reason);
                 if (!isSetAside) {
                     return block(
                             siteOf(due.get()),
@@ -569,7 +615,7 @@ public final class RangeProcessor {
             return blockOnHang(site);
         }
         Optional<JoinTimer> ofJoin = JoinTimer.of(due.timer());
-        if (skip.get().deadLetter() && ofJoin.isEmpty() && !rejects.add(due, input.position(), Skips.REASON)) {
+        if (skip.get().deadLetter() && ofJoin.isEmpty() && !rejectsAtHome().add(due, home.position(), Skips.REASON)) {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         window.skip(due);
@@ -603,16 +649,26 @@ public final class RangeProcessor {
     }
 
     private boolean reject(Records records, int index, String reason) {
-        if (!rejects.add(records, index, reason)) {
+        if (!rejectsOfHead().add(records, index, reason)) {
             return block(siteOfHead(), "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
         }
         sampler.onRejected(sealed.range(), records, index, reason);
         return true;
     }
 
+    private DeadLetterWriter rejectsOfHead() {
+        return parts.rejectsFrom(input.headBatch().partition());
+    }
+
+    private DeadLetterWriter rejectsAtHome() {
+        return parts.rejectsFrom(sealed.range().partition());
+    }
+
     private CallSite siteOfHead() {
         return workshop.stages()
-                .siteOf(sealed.range().partition(), input.headBatch().records().offsets()[input.headIndex()]);
+                .siteOf(
+                        input.headBatch().partition(),
+                        input.headBatch().records().offsets()[input.headIndex()]);
     }
 
     private CallSite siteOf(KeyedTimer timer) {
@@ -625,7 +681,11 @@ public final class RangeProcessor {
 
     private boolean block(CallSite site, String why, @Nullable Throwable error) {
         window.onBlocked();
-        blockage.block(site, input.position(), why, error);
+        blockage.block(
+                site,
+                site.isTimer() ? home.position() : input.headBatch().records().offsets()[input.headIndex()],
+                why,
+                error);
         return false;
     }
 }

@@ -3,33 +3,27 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Ancestor;
-import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HungCall;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.protocol.VerdictReport;
-import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.storage.checkpoint.SlicePosition;
-import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
-import dev.tidewater.engine.time.UsedTimes;
-import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.RecentFences;
 import dev.tidewater.engine.worker.commit.InheritedOutputs;
 import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.List;
@@ -74,14 +68,13 @@ public final class RangeTask implements Participant {
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
-    private final SchemaGate schemas;
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
-    private @Nullable InputProgress progress;
+    private List<SourceReader> sources = List.of();
 
-    /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
-    private UsedTimes usedTimes = new UsedTimes(Long.MAX_VALUE);
+    /** Null unless it has begun with more sources than its own partition. */
+    private @Nullable MergedInput merged;
 
     /** For its successors, once it is closed. */
     private List<Ancestor> ancestors = List.of();
@@ -99,7 +92,6 @@ public final class RangeTask implements Participant {
         this.workshop = workshop;
         this.grant = grant;
         this.turn = new TaskPriority(workshop.facilities().ports().loop().nanos());
-        this.schemas = new SchemaGate(workshop, grant.range().partition());
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
         Network network = workshop.facilities().ports().network();
@@ -114,7 +106,7 @@ public final class RangeTask implements Participant {
         grant = newGrant;
         if (phase == Phase.WAITING && !grant.successors().isEmpty()) {
             // It will process nothing, and after a reset its offsets are not even those of the topic that is read.
-            workshop.inputs().close(input);
+            closeInput();
         }
         if (processor != null) {
             processor.state().update(grant);
@@ -136,7 +128,8 @@ public final class RangeTask implements Participant {
                                 .map(Handed::closing))
                         .stream())
                 .toList();
-        if (closings.size() == grant.predecessors().size()) {
+        if (closings.size() == grant.predecessors().size()
+                && !workshop.inputs().layout().historyOf(epoch(), range()).awaitsStarts()) {
             if (grant.sources().stream().anyMatch(source -> !handovers.containsKey(source.epoch()))) {
                 witness(CoverageMark.CLOSING_CAME_BY_CONTROLLER);
             }
@@ -247,7 +240,7 @@ public final class RangeTask implements Participant {
     }
 
     public void drop() {
-        workshop.inputs().close(input);
+        closeInput();
         if (processor != null) {
             processor.stop();
             processor.state().close();
@@ -300,38 +293,32 @@ public final class RangeTask implements Participant {
         };
     }
 
-    /** What has only been queued counts as read, since it may be committed at any moment. What was passed without being used does not. */
+    /** The open inquiries about records whose times it has not gone by. */
     public Stream<UnreadTime> unreadTimes() {
         return inquiries()
-                .filter(call -> !input.hasReadPast(call.site().offset())
-                        || wasPassedUnused(call.site().offset()))
+                .filter(call -> sources.stream()
+                        .noneMatch(source ->
+                                source.hasUsedTimeOf(call.site(), processor().checkpoint())))
                 .map(call -> new UnreadTime(epoch(), call.inquiry()));
     }
 
     public Stream<VerdictReport> verdictReports() {
-        return phase == Phase.OPEN ? schemas.reports(epoch(), input.furthestRead()) : Stream.empty();
-    }
-
-    private boolean wasPassedUnused(long offset) {
-        return offset < processor().checkpoint().offset() && !usedTimes.mayInclude(offset);
+        return phase == Phase.OPEN ? sources.stream().flatMap(SourceReader::verdictReports) : Stream.empty();
     }
 
     /** A record that is queued here has hung another worker. Read again, it stops this range before it can hang this one. */
     private void rewindIfPaused() {
         if (!workshop.skips().isEmpty()
-                && input.reading() == RangeStatus.Reading.WELL
                 && inquiries()
                         .map(HungCall::site)
-                        .anyMatch(site -> input.hasQueued(site.offset())
-                                && workshop.skips().pausesTime(site))) {
-            processor().rewind(newWatermarkRule());
+                        .anyMatch(site -> workshop.skips().pausesTime(site)
+                                && sources.stream().anyMatch(source -> source.hasQueued(site)))) {
+            Checkpoint reached = processor().rewind();
+            if (merged != null) {
+                merged.forgetTurns();
+            }
+            sources.forEach(source -> source.startAt(reached));
         }
-    }
-
-    private Optional<WatermarkRule> newWatermarkRule() {
-        Frontier.Reader reader = progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY;
-        return workshop.stages()
-                .newWatermarkRule(range().partition(), workshop.committer()::counted, this::watched, usedTimes, reader);
     }
 
     private Stream<HungCall> inquiries() {
@@ -340,9 +327,7 @@ public final class RangeTask implements Participant {
         }
         return workshop.skips()
                 .inquiries()
-                .filter(call -> call.site()
-                        .equals(workshop.stages()
-                                .siteOf(range().partition(), call.site().offset())));
+                .filter(call -> sources.stream().anyMatch(source -> source.reads(call.site())));
     }
 
     /** An owner that hands its keys over has waited for its requests. Any other may have been fenced. */
@@ -380,19 +365,13 @@ public final class RangeTask implements Participant {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
-        if (!range().slice().equals(Slice.ALL)) {
-            usedTimes = new UsedTimes(start.source().leads().stream()
-                    .mapToLong(SlicePosition::offset)
-                    .max()
-                    .orElse(start.offset()));
-        }
-        progress = workshop.stages()
+        InputProgress progress = workshop.stages()
                 .joins()
                 .newProgress(input, workshop.facilities().ports().witness());
-        input.start(start, newWatermarkRule());
+        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY);
         RangeState state = new RangeState(
                 workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
-        processor = new RangeProcessor(workshop, start, input, state, progress);
+        processor = new RangeProcessor(workshop, start, input, merged == null ? input : merged, state, progress);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
@@ -404,45 +383,28 @@ public final class RangeTask implements Participant {
         releaseIfSucceeded();
     }
 
-    /**
-     * A record that is skipped by force gives no time, and nor does one that hung before any range had read its time. Either could otherwise
-     * stop every range of its partition. Until that is settled the range waits before the record, since all must agree on the watermark.
-     */
-    private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
-        int partition = grant.range().partition();
-        Skips skips = workshop.skips();
-        BoundedLateness.Timestamps guarded = schemas.guard(timestamps);
-        return new BoundedLateness.Timestamps() {
-            @Override
-            public long of(Records records, int index) {
-                return workshop.running().timeOf(guarded, partition, records, index);
-            }
-
-            @Override
-            public boolean isWithheld(Records records, int index) {
-                return isSkipped(records, index) || schemas.withholdsTime(records, index);
-            }
-
-            @Override
-            public boolean isPaused(Records records, int index) {
-                schemas.onNextRecord();
-                return (!skips.isEmpty() && skips.pausesTime(siteOf(records, index)))
-                        || (!isSkipped(records, index) && schemas.awaitsVerdict(records, index));
-            }
-
-            @Override
-            public Optional<Problem> problem() {
-                return schemas.problem();
-            }
-
-            private boolean isSkipped(Records records, int index) {
-                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index));
-            }
-        };
+    private void startSources(Checkpoint start, Frontier.Reader marks) {
+        JobTopology layout = workshop.inputs().layout();
+        if (layout.historyOf(epoch(), range()).hasGrown()) {
+            merged = workshop.inputs()
+                    .merge(
+                            input,
+                            start,
+                            workshop.stages().of(range().partition()).stage().partitioner());
+        }
+        sources = start.sources(layout.locate(range().partition()).index())
+                .map(source -> new SourceReader(
+                        workshop, start, source, merged == null ? input : merged.queueOf(source), marks))
+                .toList();
+        sources.forEach(source -> source.startAt(start));
     }
 
-    private CallSite siteOf(Records records, int index) {
-        return workshop.stages().siteOf(grant.range().partition(), records.offsets()[index]);
+    private void closeInput() {
+        if (merged == null) {
+            workshop.inputs().close(input);
+        } else {
+            merged.close();
+        }
     }
 
     private void releaseIfSucceeded() {
@@ -457,7 +419,7 @@ public final class RangeTask implements Participant {
             phase = Phase.RELEASING;
             processor().stop();
             processor().state().freeze();
-            workshop.inputs().close(input);
+            closeInput();
             leavesRequestsOpen = staysHere() || endsWithItsTerm();
             if (leavesRequestsOpen) {
                 onRequestsEnded();

@@ -4,6 +4,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.VerdictReport;
@@ -80,11 +81,16 @@ final class SchemaGate {
         return problem;
     }
 
-    Stream<VerdictReport> reports(Epoch epoch, long readOffset) {
+    Stream<VerdictReport> reports(Epoch epoch, Source source, long readOffset) {
         return verdicts.all().stream()
                 .filter(verdict -> verdict.phase() == SchemaVerdict.Phase.ASKING || outgrown.contains(verdict.id()))
                 .map(verdict -> new VerdictReport(
-                        epoch, verdict.id(), verdict.lifted(), readOffset, outgrown.contains(verdict.id())));
+                        epoch,
+                        verdict.id(),
+                        verdict.lifted(),
+                        readOffset,
+                        outgrown.contains(verdict.id()),
+                        Optional.of(source).filter(it -> it.generation() > 0)));
     }
 
     /** Codecs are the job's code and may hang, so this is watched as the reading of a time is. */

@@ -87,6 +87,6 @@ final class OneCommit {
         int[] zero = {0};
         int[] keyLength = {key.bytes().length};
         Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
-        return call.run(key, one, 0, Watermark.NONE, hot);
+        return call.run(key, 0, one, 0, Watermark.NONE, hot);
     }
 }

@@ -184,6 +184,7 @@ class InputBudgetTest {
         List<Records.Oversized> second = List.of(new Records.Oversized(1, 0, 70 << 20));
 
         queue.offer(InputBatch.of(
+                0,
                 1,
                 0,
                 loop,

@@ -82,7 +82,7 @@ class InputFetcherTest {
         int[] none = {};
         Records marker = new Records(0, new byte[0], new long[0], new long[0], none, none, none, none, 8, 10);
 
-        queue.offer(InputBatch.of(1, 0, loop, 7, marker));
+        queue.offer(InputBatch.of(0, 1, 0, loop, 7, marker));
 
         assertThat(queue.lag()).isEqualTo(3);
     }
@@ -146,6 +146,7 @@ class InputFetcherTest {
         long[] offsets = LongStream.range(from, until).toArray();
         int[] zeros = new int[offsets.length];
         return InputBatch.of(
+                0,
                 1,
                 0,
                 loop,

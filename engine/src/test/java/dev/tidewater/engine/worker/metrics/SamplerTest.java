@@ -122,6 +122,6 @@ class SamplerTest {
         int[] zero = {0};
         Records records = new Records(
                 1, bytes, new long[1], new long[] {timestamp}, zero, new int[] {bytes.length}, zero, zero, 1, 1);
-        return new InputBatch(0, 1, 0, 0, 0, records, new int[] {Keys.hash(bytes)}, bytes.length);
+        return new InputBatch(0, 0, 1, 0, 0, 0, records, new int[] {Keys.hash(bytes)}, bytes.length);
     }
 }

@@ -1,0 +1,84 @@
+package dev.tidewater.engine.controller.savepoints;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The topology of a job that is to start from a savepoint. At first each stage has as many homes as its topic has partitions. One that
+ * keeps the saved homes needs no rewrite of its state, and goes on as the saved job would have: with the growths that it had followed,
+ * and blocked until it has followed any others.
+ *
+ * @param extents by partition id
+ * @param followsGrowth whether a stage may keep its homes only because its state cannot be moved to the topic's present partitions
+ */
+public record KeptHomes(Job job, JobTopology layout, List<Log.Extent> extents, boolean followsGrowth) {
+    /** Those that a stage's parts read by. The job may have followed others since it was cut. */
+    static List<Growth> growthsIn(List<Checkpoint> parts, JobTopology layout, int stage) {
+        return parts.stream().filter(part -> layout.stageOf(part.range().partition()) == stage).findFirst().stream()
+                .flatMap(part -> layout.historyOf(part.epoch(), part.range()).growths().stream())
+                .map(Growth::beforeEveryEpoch)
+                .toList();
+    }
+
+    /** The job must have the savepoint's stages. */
+    Optional<String> obstacle(Savepoint savepoint) {
+        return grownStages(savepoint)
+                .filter(stage -> !canFollow(stage))
+                .mapToObj(stage -> layout.inputs().get(stage))
+                .map(
+                        input -> "stage " + input.stage() + " had followed topic " + input.topic()
+                                + " to more partitions, which a stage that reads a table or leads to a join with one cannot. Start it on another topic, with --fresh-input")
+                .findFirst();
+    }
+
+    /** Each range of a stage that has followed a growth is at its own offset in each partition, so its keys cannot be regrouped. */
+    KeptHomes keepingThoseOf(Savepoint savepoint) {
+        KeptHomes kept = this;
+        for (int stage : grownStages(savepoint).toArray()) {
+            kept = kept.keeping(savepoint, stage);
+        }
+        return kept;
+    }
+
+    /** Empty if that stage cannot keep its homes. */
+    Optional<KeptHomes> keepingToo(Savepoint savepoint, int stage) {
+        boolean hasGrown = layout.inputs().get(stage).partitions()
+                > savepoint.inputs().get(stage).partitions();
+        return followsGrowth && hasGrown && canFollow(stage) && isSameTopic(savepoint, stage)
+                ? Optional.of(keeping(savepoint, stage))
+                : Optional.empty();
+    }
+
+    private KeptHomes keeping(Savepoint savepoint, int stage) {
+        Savepoint.Input saved = savepoint.inputs().get(stage);
+        JobTopology.Input input = layout.inputs().get(stage);
+        JobTopology kept = layout.withHomes(stage, saved.partitions())
+                .with(stage, input.state().withGrowths(saved.growths()));
+        List<Log.Extent> ofHomes = IntStream.range(0, kept.inputPartitions())
+                .mapToObj(id -> extents.get(
+                        layout.partitionOf(kept.stageOf(id), kept.ids().indexOf(id))))
+                .toList();
+        return new KeptHomes(job, kept, ofHomes, followsGrowth);
+    }
+
+    private IntStream grownStages(Savepoint savepoint) {
+        return IntStream.range(0, savepoint.inputs().size())
+                .filter(stage -> !savepoint.inputs().get(stage).growths().isEmpty() && isSameTopic(savepoint, stage));
+    }
+
+    private boolean isSameTopic(Savepoint savepoint, int stage) {
+        return StageStart.isSurelySameTopic(
+                savepoint.inputs().get(stage), layout.inputs().get(stage));
+    }
+
+    private boolean canFollow(int stage) {
+        return layout.canFollowGrowth(job, job.stages().get(stage));
+    }
+}

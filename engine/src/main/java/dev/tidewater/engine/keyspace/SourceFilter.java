@@ -1,0 +1,58 @@
+package dev.tidewater.engine.keyspace;
+
+import dev.tidewater.api.Partitioner;
+import java.util.List;
+import java.util.NavigableMap;
+
+/**
+ * Picks the records of a partition that belong to one source of one home. Every record belongs to exactly one, whenever it is read:
+ * a number of partitions counts for it only from that {@linkplain Growth#starts growth's start} on.
+ *
+ * <p>A record that fits no number, or has no key that a partitioner places, belongs to the partition's first source of the home
+ * that is its own number modulo the homes.
+ */
+public final class SourceFilter {
+    private final PartitionHistory history;
+    private final Partitioner partitioner;
+    private final int home;
+    private final Source source;
+    private final boolean takesStrays;
+    private final List<NavigableMap<Integer, Long>> starts;
+    private final long lastStart;
+
+    public SourceFilter(PartitionHistory history, Partitioner partitioner, int home, Source source) {
+        this.history = history;
+        this.partitioner = partitioner;
+        this.home = home;
+        this.source = source;
+        this.takesStrays = source.partition() % history.homes() == home
+                && source.generation() == history.firstGenerationOf(source.partition());
+        this.starts = history.growths().stream()
+                .map(growth -> growth.startsIn(source.partition()))
+                .toList();
+        this.lastStart =
+                starts.stream().flatMap(offsets -> offsets.values().stream()).reduce(0L, Math::max);
+    }
+
+    /** @param hash the key's {@linkplain Keys#hash place within its partition} */
+    public boolean takes(byte[] bytes, int keyStart, int keyLength, int hash, long offset) {
+        if (partitioner == Partitioner.NONE || keyLength < 1) {
+            return takesStrays;
+        }
+        int placement = Keys.hashBy(partitioner, bytes, keyStart, keyLength);
+        int generation = history.generationOf(placement, source.partition(), growthsBefore(hash, offset));
+        return generation < 0
+                ? takesStrays
+                : generation == source.generation() && Integer.remainderUnsigned(placement, history.homes()) == home;
+    }
+
+    private int growthsBefore(int hash, long offset) {
+        int count = starts.size();
+        while (offset < lastStart
+                && count > 0
+                && offset < starts.get(count - 1).floorEntry(hash).getValue()) {
+            count--;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,62 @@
+package dev.tidewater.engine.storage.checkpoint;
+
+import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.wire.Embedded;
+import dev.tidewater.engine.wire.Field;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+
+/** How far a range has come in a source that it has had since its input gained partitions. */
+public record AddedSource(@Field(1) Source source, @Embedded SourcePosition position) {
+    /** A source's part of a commit. */
+    public record Advance(
+            @Field(1) Source source,
+            @Field(2) long offset,
+            @Field(3) long watermark,
+            @Field(4) List<LeaderEpochEnd> readEnds,
+            @Field(5) Optional<FutureRecord> futureRecord) {
+        /** Whether a checkpoint lacks something that it says. */
+        public boolean isNewsTo(SourcePosition position) {
+            return offset != position.offset()
+                    || watermark != position.watermark()
+                    || (position.readEnds().isEmpty() && !readEnds.isEmpty())
+                    || !position.futureRecords()
+                            .containsAll(futureRecord.stream().toList());
+        }
+    }
+
+    /**
+     * Where the keys of a closed epoch begin in a source that it did not have. Its watermarks came from reads that were answered before the
+     * topic grew, so the highest holds for the new source too, and no key's watermark falls.
+     */
+    static AddedSource startAfter(Checkpoint closing, Source source, Growth growth) {
+        Slice slice = closing.range().slice();
+        long watermark = closing.highestWatermark();
+        NavigableMap<Integer, Long> starts = growth.startsIn(source.partition());
+        NavigableMap<Integer, Long> own =
+                starts.subMap(Objects.requireNonNull(starts.floorKey(slice.from())), true, slice.until(), false);
+        long lowest = Collections.min(own.values());
+        List<SlicePosition> leads = new ArrayList<>();
+        own.forEach((from, offset) -> {
+            if (offset > lowest) {
+                Slice part = new Slice(from, Objects.requireNonNullElse(own.higherKey(from), slice.until()));
+                leads.add(new SlicePosition(part.intersect(slice), offset, watermark));
+            }
+        });
+        return new AddedSource(source, SourcePosition.at(lowest, watermark, leads));
+    }
+
+    AddedSource after(Advance advance) {
+        return new AddedSource(
+                source,
+                position.advancedTo(advance.offset, advance.watermark)
+                        .withReadEnds(advance.readEnds.stream())
+                        .stoppingBefore(advance.futureRecord.stream()));
+    }
+}

@@ -1,0 +1,290 @@
+package dev.tidewater.engine.worker.input;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.SourceStatus;
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.time.Watermark;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The input of a range that has several sources, since its topic has gained partitions. It gives their batches turns, as the
+ * {@link GenerationGate}s allow. Records stay in their sources' queues until they are processed, so a commit has an exact prefix of each.
+ *
+ * <p>The watermark is the lowest of the sources' own. It is fixed for a batch when that gets its turn, since calls may begin ahead of theirs.
+ */
+public final class MergedInput implements RangeInput {
+    /** @param watermark the one that all its records have */
+    private record Turn(SourceQueue source, InputQueue.Share share, long firstRank, Watermark watermark) {}
+
+    private final InputFetcher fetcher;
+
+    /** The home partition is first. */
+    private final List<SourceQueue> sources;
+
+    private final List<GenerationGate> gates = new ArrayList<>();
+    private final Deque<Turn> turns = new ArrayDeque<>();
+    private long nextRank;
+
+    /** The watermark after the last turn. */
+    private Watermark frontier;
+
+    MergedInput(InputFetcher fetcher, Loop loop, List<SourceQueue> sources, long watermark) {
+        this.fetcher = fetcher;
+        this.sources = sources;
+        this.frontier = Watermark.of(watermark);
+        List<SourceQueue> earlier = new ArrayList<>();
+        sources.stream()
+                .collect(Collectors.groupingBy(each -> each.source.generation(), TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(generation -> {
+                    if (!earlier.isEmpty()) {
+                        gates.add(new GenerationGate(generation, List.copyOf(earlier), fetcher, loop));
+                    }
+                    earlier.addAll(generation);
+                });
+    }
+
+    public InputQueue queueOf(Source source) {
+        return sources.stream()
+                .filter(each -> each.source.equals(source))
+                .findFirst()
+                .orElseThrow()
+                .queue;
+    }
+
+    /** Takes back every turn. The caller starts each queue again at its position. */
+    public void forgetTurns() {
+        frontier = lazyWatermark();
+        turns.clear();
+        sources.forEach(source -> source.admitted = 0);
+    }
+
+    public void close() {
+        forgetTurns();
+        gates.forEach(GenerationGate::close);
+        sources.forEach(source -> fetcher.close(source.queue));
+    }
+
+    @Override
+    public Range range() {
+        return home().range();
+    }
+
+    @Override
+    public void beginTurn() {
+        admit(sources.getFirst());
+        for (GenerationGate gate : gates) {
+            gate.advance();
+            gate.sources().forEach(this::admit);
+        }
+        raiseFrontier();
+    }
+
+    private void admit(SourceQueue source) {
+        for (InputQueue.Share next = source.next();
+                next != null && next.untilOffset <= source.queue.clearedUntil;
+                next = source.next()) {
+            raiseFrontier();
+            turns.add(new Turn(source, next, nextRank, frontier));
+            nextRank += next.count;
+            source.admitted++;
+        }
+    }
+
+    private void raiseFrontier() {
+        long lowest = Long.MAX_VALUE;
+        for (SourceQueue source : sources) {
+            lowest = Math.min(lowest, source.watermark());
+        }
+        frontier = frontier.raisedTo(lowest);
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return turns.isEmpty();
+    }
+
+    @Override
+    public InputBatch headBatch() {
+        return turns.getFirst().share.batch;
+    }
+
+    @Override
+    public int headIndex() {
+        return headQueue().headIndex();
+    }
+
+    @Override
+    public long headRank() {
+        return turns.getFirst().firstRank + turns.getFirst().share.taken;
+    }
+
+    @Override
+    public int peekHashes(int[] hashes) {
+        return headQueue().peekHashes(hashes);
+    }
+
+    @Override
+    public void removeHead() {
+        Turn head = turns.getFirst();
+        head.source.queue.removeHead();
+        if (head.share.taken == head.share.count) {
+            turns.removeFirst();
+            head.source.admitted--;
+        }
+    }
+
+    @Override
+    public void lookAhead(Lookout lookout) {
+        for (Turn turn : turns) {
+            InputQueue.Share share = turn.share;
+            share.seen = Math.max(share.seen, share.taken);
+            while (share.seen < share.count) {
+                int next = share.seen++;
+                if (!lookout.see(
+                        share.batch,
+                        share.indices[next],
+                        turn.firstRank + next,
+                        turn.watermark,
+                        share.awaitsJudgement(next))) {
+                    return;
+                }
+            }
+        }
+    }
+
+    @Override
+    public long watermark() {
+        return lazyWatermark().millis();
+    }
+
+    @Override
+    public Watermark lazyWatermark() {
+        return turns.isEmpty() ? frontier : turns.getFirst().watermark;
+    }
+
+    @Override
+    public long readWatermark() {
+        return frontier.millis();
+    }
+
+    @Override
+    public long watermarkReaching(long millis) {
+        return turns.stream()
+                .map(turn -> turn.watermark)
+                .filter(watermark -> watermark.hasReached(millis))
+                .findFirst()
+                .orElse(frontier)
+                .millis();
+    }
+
+    @Override
+    public boolean headRaisesWatermark() {
+        return headQueue().headRaisesWatermark();
+    }
+
+    @Override
+    public boolean headAwaitsJudgement() {
+        return headQueue().headAwaitsJudgement();
+    }
+
+    @Override
+    public void onHeadAccepted() {
+        headQueue().onHeadAccepted();
+    }
+
+    @Override
+    public boolean awaitsCommit() {
+        return queues().anyMatch(InputQueue::awaitsCommit);
+    }
+
+    @Override
+    public List<AddedSource.Advance> advances() {
+        return sources.stream()
+                .skip(1)
+                .map(each -> new AddedSource.Advance(
+                        each.source,
+                        each.queue.position(),
+                        each.queue.watermark(),
+                        each.queue.readEnds(),
+                        each.queue.futureRecord()))
+                .toList();
+    }
+
+    @Override
+    public List<SourceStatus> sourcesAt(Checkpoint committed) {
+        return sources.stream()
+                .map(each -> {
+                    long offset = committed.in(each.source).offset();
+                    return new SourceStatus(
+                            each.queue.partition(), offset, each.queue.reportedLag(offset), each.queue.reading());
+                })
+                .toList();
+    }
+
+    @Override
+    public long reportedLag(Checkpoint committed) {
+        LongSummaryStatistics lags =
+                sourcesAt(committed).stream().mapToLong(SourceStatus::lag).summaryStatistics();
+        return lags.getMin() == RangeStatus.UNKNOWN ? RangeStatus.UNKNOWN : lags.getSum();
+    }
+
+    @Override
+    public long ageNanos(Checkpoint committed, long nowNanos) {
+        return sources.stream()
+                .mapToLong(each -> each.queue.ageNanos(committed.in(each.source), nowNanos))
+                .max()
+                .orElseThrow();
+    }
+
+    @Override
+    public long unreadNanos(long nowNanos) {
+        return queues().mapToLong(queue -> queue.unreadNanos(nowNanos)).max().orElseThrow();
+    }
+
+    @Override
+    public Optional<Wait> waitsFor() {
+        return queues().flatMap(queue -> queue.waitsFor().stream()).findFirst();
+    }
+
+    @Override
+    public Optional<Problem> problem() {
+        return Stream.concat(queues().map(InputQueue::problem), gates.stream().map(GenerationGate::problem))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    @Override
+    public RangeStatus.Reading reading() {
+        return queues().map(InputQueue::reading)
+                .filter(reading -> reading != RangeStatus.Reading.WELL)
+                .findFirst()
+                .orElse(RangeStatus.Reading.WELL);
+    }
+
+    private InputQueue home() {
+        return sources.getFirst().queue;
+    }
+
+    private InputQueue headQueue() {
+        return turns.getFirst().source.queue;
+    }
+
+    private Stream<InputQueue> queues() {
+        return sources.stream().map(source -> source.queue);
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tidewater.engine.worker.input;
+
+import dev.tidewater.engine.keyspace.Source;
+import org.jspecify.annotations.Nullable;
+
+/** One source of a {@link MergedInput}. The first of its queue's batches have been given their turns, and the rest wait for one. */
+final class SourceQueue {
+    final Source source;
+    final InputQueue queue;
+
+    /** How many of its queue's batches have turns. */
+    int admitted;
+
+    SourceQueue(Source source, InputQueue queue) {
+        this.source = source;
+        this.queue = queue;
+    }
+
+    /** The first batch with no turn. */
+    InputQueue.@Nullable Share next() {
+        return admitted == queue.shares().size()
+                ? null
+                : queue.shares().stream().skip(admitted).findFirst().orElseThrow();
+    }
+
+    /** Every record of the range before this offset has a turn, or has had it. */
+    long admittedUntil() {
+        InputQueue.Share next = next();
+        return next == null ? queue.readOffset() : next.batch.records().offsets()[next.indices[0]];
+    }
+
+    /** The source's own watermark at that offset. */
+    long watermark() {
+        InputQueue.Share next = next();
+        return next == null || next.before == null ? queue.readWatermark() : next.before[0].millis();
+    }
+
+    /** Whether it has come upon a record of the range, or one too large to look at, that ends beyond an offset. */
+    boolean hasRecordsBeyond(long offset) {
+        return queue.nextRecordBytes() > 0
+                ? queue.readOffset() >= offset
+                : admitted < queue.shares().size() && queue.shares().getLast().untilOffset > offset;
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.VerdictReport;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.time.UsedTimes;
+import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * How one epoch reads one of its sources: where it starts, and which records' times it goes by. All the ranges that read a partition
+ * must agree on those.
+ */
+final class SourceReader {
+    private final TaskContext context;
+    private final Epoch epoch;
+    private final Source source;
+    private final int partition;
+    private final InputQueue queue;
+    private final PartitionHistory history;
+    private final Frontier.Reader marks;
+    private final SchemaGate schemas;
+
+    /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
+    private final UsedTimes usedTimes;
+
+    SourceReader(TaskContext context, Checkpoint start, Source source, InputQueue queue, Frontier.Reader marks) {
+        this.context = context;
+        this.epoch = start.epoch();
+        this.source = source;
+        this.partition = queue.range().partition();
+        this.queue = queue;
+        this.history = context.inputs().layout().historyOf(epoch, start.range());
+        this.marks = marks;
+        this.schemas = new SchemaGate(context, partition);
+        boolean isAlone = start.range().slice().equals(Slice.ALL) && !history.hasGrown();
+        Checkpoint own = start.in(source);
+        this.usedTimes = new UsedTimes(
+                isAlone
+                        ? Long.MAX_VALUE
+                        : own.source().leads().stream()
+                                .mapToLong(SlicePosition::offset)
+                                .max()
+                                .orElse(own.offset()));
+    }
+
+    /** Has its queue read from a checkpoint of the range on. */
+    void startAt(Checkpoint checkpoint) {
+        queue.start(
+                checkpoint.in(source),
+                context.stages()
+                        .newWatermarkRule(
+                                partition, history, context.committer()::counted, this::watched, usedTimes, marks));
+    }
+
+    boolean reads(CallSite site) {
+        return site.equals(context.stages().siteOf(partition, site.offset()));
+    }
+
+    /** What has only been queued counts as read, since it may be committed at any moment. What was passed without being used does not. */
+    boolean hasUsedTimeOf(CallSite site, Checkpoint sealed) {
+        boolean wasPassedUnused = site.offset() < sealed.in(source).offset() && !usedTimes.mayInclude(site.offset());
+        return reads(site) && queue.hasReadPast(site.offset()) && !wasPassedUnused;
+    }
+
+    boolean hasQueued(CallSite site) {
+        return reads(site) && queue.reading() == RangeStatus.Reading.WELL && queue.hasQueued(site.offset());
+    }
+
+    Stream<VerdictReport> verdictReports() {
+        return schemas.reports(epoch, source, queue.furthestRead());
+    }
+
+    /**
+     * A record that is skipped by force gives no time, and nor does one that hung before any range had read its time. Either could otherwise
+     * stop every range of its partition. Until that is settled the range waits before the record, since all must agree on the watermark.
+     */
+    private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
+        Skips skips = context.skips();
+        BoundedLateness.Timestamps guarded = schemas.guard(timestamps);
+        return new BoundedLateness.Timestamps() {
+            @Override
+            public long of(Records records, int index) {
+                return context.running().timeOf(guarded, partition, records, index);
+            }
+
+            @Override
+            public boolean isWithheld(Records records, int index) {
+                return isSkipped(records, index) || schemas.withholdsTime(records, index);
+            }
+
+            @Override
+            public boolean isPaused(Records records, int index) {
+                schemas.onNextRecord();
+                return (!skips.isEmpty() && skips.pausesTime(siteOf(records, index)))
+                        || (!isSkipped(records, index) && schemas.awaitsVerdict(records, index));
+            }
+
+            @Override
+            public Optional<Problem> problem() {
+                return schemas.problem();
+            }
+
+            private boolean isSkipped(Records records, int index) {
+                return !skips.isEmpty() && skips.withholdsTime(siteOf(records, index));
+            }
+        };
+    }
+
+    private CallSite siteOf(Records records, int index) {
+        return context.stages().siteOf(partition, records.offsets()[index]);
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.node.document.FollowInput;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        sortOptions = false,
+        description = {
+            "Goes on with an input that has gained partitions, and keeps all state.",
+            "It is needed only if the job cannot be sure of each key's order."
+        })
+final class FollowInputCommand implements Callable<Integer> {
+    @Option(names = "--stage", paramLabel = "STAGE", description = "The stage that reads it, if the job has several.")
+    private @Nullable String stage;
+
+    @Option(
+            names = "--partition-counts",
+            split = ",",
+            paramLabel = "N",
+            description =
+                    "Each number of partitions that the topic has had since, as in 50,60. Default: those that workers have seen.")
+    private @Nullable List<Integer> counts;
+
+    @ArgGroup(multiplicity = "1")
+    private Target target;
+
+    @Mixin
+    private Confirmation confirmation;
+
+    @Override
+    public Integer call() {
+        return confirmation.send(
+                target,
+                FollowInput.PATH,
+                new FollowInput(Optional.ofNullable(stage), Optional.ofNullable(counts), confirmation.given()));
+    }
+}

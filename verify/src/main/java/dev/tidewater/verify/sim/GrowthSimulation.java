@@ -1,0 +1,286 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.GrowthChecker;
+import dev.tidewater.verify.sim.check.OwnershipChecker;
+import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.clients.GrowthSenders;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.faults.Nemesis;
+import dev.tidewater.verify.sim.jobs.Ledger;
+import dev.tidewater.verify.sim.jobs.Tallies;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.GrowthSituation;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed's run of the {@link Tallies} job, whose input gains partitions up to three times in the usual storm. Producers learn each number
+ * late. An operator answers when the job asks for the numbers, and may stop the job and start another from its savepoint.
+ */
+final class GrowthSimulation extends Simulation {
+    private static final Logger LOG = LoggerFactory.getLogger(GrowthSimulation.class);
+
+    private final Dice dice;
+    private final Tallies.Shape shape;
+    private final Cluster cluster;
+    private final SimKafka kafka;
+    private final GrowthChecker checker;
+    private final GrowthSenders senders;
+    private final Patience patience;
+
+    /** All that the topic has had. */
+    private final List<Integer> counts = new ArrayList<>();
+
+    private Life life;
+    private int operators;
+
+    /** One job, with those who watch and harass it. */
+    private final class Life {
+        Nemesis nemesis = new Nemesis(world, scenario, cluster);
+        final FenceChecker fences = new FenceChecker(
+                world.coverage(), new OwnershipChecker(world.coverage(), move -> nemesis.onMove(move)));
+        Operator operator = newOperator();
+
+        /** The number that the control log has the job read by, or 0 before the job is created. */
+        int followed;
+
+        boolean wasOrdered;
+        Optional<SavepointId> saving = Optional.empty();
+        boolean isSaved;
+
+        Life() {
+            fences.listen(this::onDecision);
+        }
+
+        void onDecision(ControlEvent event) {
+            switch (event) {
+                case ControlEvent.Created created ->
+                    followed = created.layout().inputs().getFirst().topicPartitions();
+                case ControlEvent.Restored restored ->
+                    onRestored(restored.layout().inputs().getFirst());
+                case ControlEvent.RemedyApplied(AppliedRemedy applied) ->
+                    wasOrdered |= applied.remedy() instanceof Remedy.FollowInput;
+                case ControlEvent.InputChanged(int stage, InputState input)
+                when stage == 0 && input.isGrowing() -> {
+                    followed = input.growths().getLast().partitions();
+                    world.coverage()
+                            .reached(
+                                    wasOrdered
+                                            ? GrowthSituation.FOLLOWED_ON_AN_ORDER
+                                            : GrowthSituation.FOLLOWED_BY_ITSELF);
+                    wasOrdered = false;
+                }
+                case ControlEvent.Closed(Checkpoint closing)
+                when closing.added().stream()
+                        .anyMatch(source -> !source.position().leads().isEmpty()) ->
+                    world.coverage().reached(GrowthSituation.SOURCES_JOINED_AT_DIFFERENT_OFFSETS);
+                case ControlEvent.SaveBegun begun -> saving = Optional.of(begun.id());
+                case ControlEvent.SaveEnded(Optional<String> failure, boolean _) -> {
+                    isSaved = failure.isEmpty();
+                    saving = saving.filter(_ -> isSaved);
+                }
+                default -> {}
+            }
+        }
+
+        void onRestored(JobTopology.Input input) {
+            followed = input.topicPartitions();
+            if (input.history().hasGrown()) {
+                world.coverage().reached(GrowthSituation.RESTORED_WITH_SEVERAL_SOURCES);
+            } else if (followed < counts.getLast()) {
+                world.coverage().reached(GrowthSituation.RESTORED_FROM_BEFORE_THE_GROWTH);
+            }
+        }
+
+        Operator newOperator() {
+            return new Operator(world, scenario, cluster, nemesis::lastMove, "operator-" + ++operators);
+        }
+
+        /** Neither of them starts again once it has stopped. */
+        void storm() {
+            nemesis = new Nemesis(world, scenario, cluster);
+            operator = newOperator();
+            operator.start();
+            nemesis.start();
+        }
+
+        void calm() {
+            LOG.info("the faults stop");
+            operator.stop();
+            nemesis.stop();
+            cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+        }
+    }
+
+    GrowthSimulation(long seed) {
+        super(seed);
+        dice = world.dice().fork();
+        shape = new Tallies.Shape(dice.chance(0.5) ? dice.spread(20, 2000) : 0, dice.chance(0.3));
+        cluster = new Cluster(world, scenario, _ -> Tallies.job(shape, scenario.partitioner()));
+        kafka = cluster.kafka();
+        checker = new GrowthChecker(shape, world.coverage());
+        senders = new GrowthSenders(world, scenario, kafka, checker);
+        patience = Patience.forSavepoints(world, cluster);
+        counts.add(scenario.partitions());
+        life = new Life();
+    }
+
+    @Override
+    void play() {
+        LOG.info("seed {}: {} {}", seed, shape, scenario);
+        // The operator's order to trim what has been read goes to this topic, and so does nothing here.
+        kafka.grow(Ledger.INPUT, scenario.partitions());
+        kafka.observe((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry));
+        kafka.observe(checker);
+        cluster.start();
+        patience.await("the job to be created", () -> unless(life.followed > 0, "it is not"));
+        senders.start();
+        answerTheJob();
+        life.storm();
+        runForPartOfTheStorm();
+        // A job from a savepoint has the level that the controllers pin.
+        boolean mayRestore = cluster.startedAtLatestLevel();
+        if (mayRestore && dice.chance(0.1)) {
+            growWhileStopped();
+        } else {
+            growTo(anyCount());
+        }
+        for (int more = dice.below(3); more > 0 && counts.getLast() < 16; more--) {
+            growAgain();
+        }
+        runForPartOfTheStorm();
+        if (mayRestore && dice.chance(0.2)) {
+            awaitFollowed();
+            restore(stop());
+            runForPartOfTheStorm();
+        }
+        life.calm();
+        finish();
+    }
+
+    private int anyCount() {
+        return dice.chance(0.3) ? 2 * counts.getLast() : counts.getLast() + dice.between(1, 4);
+    }
+
+    private void growTo(int count) {
+        LOG.info("the input goes from {} partitions to {}", counts.getLast(), count);
+        counts.add(count);
+        kafka.growUnevenly(Tallies.INPUT, count, dice.spread(Timeline.MILLIS, 3 * Timeline.SECONDS));
+        senders.learnWithin(dice.spread(Timeline.MILLIS, scenario.stormNanos()));
+    }
+
+    /** Only a multiple keeps each key's order whatever producers believe. Any other number comes once the job has caught up with them all. */
+    private void growAgain() {
+        awaitFollowed();
+        timeline().runFor(dice.spread(Timeline.MILLIS, scenario.stormNanos() / 4));
+        int count = anyCount();
+        if (count % counts.getLast() != 0) {
+            senders.learnNow();
+            life.calm();
+            drain();
+            senders.pause(false);
+            life.storm();
+            world.coverage().reached(GrowthSituation.KEYS_CAME_BACK);
+        } else if (!senders.haveAllLearnt()) {
+            world.coverage().reached(GrowthSituation.GREW_AGAIN_BEFORE_PRODUCERS_HAD_LEARNT);
+        }
+        growTo(count);
+    }
+
+    /** If nothing unread is in the way, the new job moves its keys to the new partitions, and then takes no records by the old number. */
+    private void growWhileStopped() {
+        SavepointId id = stop();
+        growTo(anyCount());
+        runForPartOfTheStorm();
+        senders.learnNow();
+        restore(id);
+    }
+
+    private void awaitFollowed() {
+        timeline().runUntil(() -> life.followed == counts.getLast(), scenario.stormNanos());
+        if (life.followed != counts.getLast()) {
+            life.calm();
+            patience.await(
+                    "the job to follow its input",
+                    () -> unless(life.followed == counts.getLast(), "it reads " + life.followed + " partitions"));
+            life.storm();
+        }
+    }
+
+    /** Gives the true numbers, but only after the job has had time to go on by itself. */
+    private void answerTheJob() {
+        timeline().after(dice.spread(Timeline.SECONDS, 10 * Timeline.SECONDS), () -> {
+            if (life.operator.status().stream()
+                    .flatMap(job -> job.problems().stream())
+                    .anyMatch(problem -> problem.is(InputProblem.INPUT_GREW))) {
+                Remedy follow = new Remedy.FollowInput(
+                        Tallies.INPUT,
+                        counts.stream().filter(count -> count > life.followed).toList());
+                life.operator.client().remedy(follow, true, answer -> LOG.info("{}: {}", follow, answer));
+            }
+            answerTheJob();
+        });
+    }
+
+    private SavepointId stop() {
+        life.calm();
+        patience.await("the job to stop at a savepoint", () -> {
+            if (life.saving.isEmpty()) {
+                life.operator.client().save("", true, _ -> {});
+            }
+            return unless(life.isSaved, "none is complete");
+        });
+        return life.saving.orElseThrow();
+    }
+
+    private void restore(SavepointId id) {
+        InputSimulation.destroyTheJob(world, cluster, dice);
+        life = new Life();
+        cluster.startFrom(new Origin(id, JobSchema.of(cluster.job(), List.of()), false, why -> {
+                    throw new Violation("P10", why);
+                })
+                .allowingRepeats());
+        patience.await("the new job to start", () -> unless(life.followed > 0, "it has not"));
+        life.storm();
+    }
+
+    private void runForPartOfTheStorm() {
+        timeline().runFor(dice.uniform(scenario.stormNanos() / 8, scenario.stormNanos() / 2));
+    }
+
+    private void drain() {
+        senders.pause(true);
+        patience.await("the job to catch up", checker::missingEvent);
+    }
+
+    private void finish() {
+        drain();
+        timeline().runFor((shape.windowMillis() + 2) * Timeline.MILLIS);
+        long millis = timeline().wallMillis();
+        senders.touchEverything();
+        patience.await("the last results", () -> checker.missingEvent().or(() -> checker.missingWindow(millis)));
+        timeline().runFor(scenario.settings().failureTimeout().toNanos());
+    }
+
+    private static Optional<String> unless(boolean holds, String otherwise) {
+        return holds ? Optional.empty() : Optional.of(otherwise);
+    }
+}
