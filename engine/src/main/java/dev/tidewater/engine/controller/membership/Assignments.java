@@ -93,9 +93,11 @@ public final class Assignments {
             case ControlEvent.InputChanged(int stage, InputState input)
             when !input.verdicts()
                     .equals(state.layout().inputs().get(stage).state().verdicts()) -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when !input.growths().equals(state.layout().inputs().get(stage).state().growths()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
-                        .forEach(partition -> changed(Range.whole(state.layout().partitionOf(stage, partition))));
+                        .forEach(partition -> state.layout().readersOf(stage, partition).forEach(home -> changed(Range.whole(home))));
             case ControlEvent.Created _,
                     ControlEvent.Restored _,
                     ControlEvent.OutputAdded _,

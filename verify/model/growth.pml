@@ -1,0 +1,151 @@
+// An input grows twice. Two producers send one key, and each learns of a growth when it pleases. The key's range reads it from up to
+// three partitions, and may fail over. The key may stay where it is, move on, or come back to the partition that it had left.
+
+mtype = {
+    waitForEarlier,      // without it: inOrder
+    endAfterRead,        // without it: inOrder
+    confirmedEnds,       // without it: inOrder
+    checkEveryRead,      // without it: inOrder
+    askBeforeComeback,   // without it: inOrder
+    startWhereStopped,   // without it: exactlyOnce
+    commitEverySource    // without it: exactlyOnce
+}
+
+// The first producer sends events 0 to 2, each after the last was acknowledged. The second sends event 3.
+#define EVENTS 4
+#define OF_FIRST 3
+#define FAULTS 2
+#include "common.h"
+
+bool inOrder = true, exactlyOnce = true, finishes = true;
+
+// The key's partition by each number that the topic has, which number that is now, and which the job reads by.
+byte place[3], grown, followed;
+
+byte log[3 * EVENTS], length[3];
+byte believed[2], sent[2];
+
+// A source is named by its generation. Generation g has one if the key came to another partition with it.
+byte offset[3], committedOffset[3], start[3];
+byte applied, committedApplied;
+
+// The gate of a generation: how far it is open, and the question that is under way or waits to be met.
+byte cleared[3], seen[3], ends[3 * 3], step[3];
+
+#define IDLE 0
+#define SEEN 1
+#define ASKED 2
+
+#define exists(g) ((g) <= followed && ((g) == 0 || place[g] != place[greater(g, 1) - 1]))
+#define comesBack (place[2] == place[0] && place[1] != place[0])
+#define hasNext(g) (exists(g) && offset[g] < length[place[g]])
+#define isMetBy(g, earlier) ((earlier) >= (g) || !exists(earlier) || offset[earlier] >= ends[3 * (g) + (earlier)])
+
+// Where the key has come back, its records from the growth's start on are the later source's.
+#define takes(g) ((g) != 0 || followed < 2 || !comesBack || offset[0] < start[2])
+
+// A stage that has followed no growth may go on for a moment, with the key's records in its home.
+#define mayUseReads (followed == grown || followed == 0 || !has(checkEveryRead))
+
+// No producer is left with the first number, and the job has processed all that they sent by it.
+#define isComplete (followed == 1 && believed[0] == 1 && believed[1] == 1 && committedOffset[0] == length[0])
+
+inline closeGates() {
+    cleared[1] = 0; cleared[2] = 0;
+    seen[1] = 0; seen[2] = 0;
+    step[1] = IDLE; step[2] = IDLE;
+    ends[3] = 0; ends[6] = 0; ends[7] = 0
+}
+
+inline newEpoch() {
+    applied = committedApplied;
+    offset[0] = committedOffset[0];
+    offset[1] = committedOffset[1];
+    offset[2] = committedOffset[2];
+    closeGates()
+}
+
+inline ask(g, behind) {
+    ends[3 * g] = greater(length[place[0]], behind) - behind;
+    ends[3 * g + 1] = (g == 2 -> greater(length[place[1]], behind) - behind : 0);
+    seen[g] = (has(endAfterRead) -> seen[g] : EVENTS);
+    step[g] = ASKED
+}
+
+proctype producer(byte p) {
+end:
+    do
+    :: d_step { believed[p] < grown -> believed[p] = grown }
+    :: d_step { sent[p] < (p == 0 -> OF_FIRST : 1) ->
+        log[EVENTS * place[believed[p]] + length[place[believed[p]]]] = p * OF_FIRST + sent[p];
+        length[place[believed[p]]]++;
+        sent[p]++
+    }
+    od
+}
+
+proctype source(byte g) {
+    byte event;
+end:
+    do
+    :: d_step { hasNext(g) && mayUseReads && (g == 0 || offset[g] < cleared[g] || !has(waitForEarlier)) ->
+        if
+        :: takes(g) ->
+            event = log[EVENTS * place[g] + offset[g]];
+            promise(exactlyOnce, !member(event, applied));
+            promise(inOrder, event == 0 || event >= OF_FIRST || member(event - 1, applied));
+            applied = applied | bitOf(event);
+            event = 0
+        :: else
+        fi;
+        offset[g]++
+    }
+    :: d_step { g > 0 && hasNext(g) && step[g] == IDLE && cleared[g] < length[place[g]] ->
+        seen[g] = length[place[g]];
+        step[g] = SEEN
+    }
+    :: d_step { step[g] == SEEN -> ask(g, 0) }
+    // A deposed leader answers.
+    :: d_step { step[g] == SEEN && faults > 0 && !has(confirmedEnds) -> faults--; ask(g, 1) }
+    :: d_step { step[g] == ASKED && isMetBy(g, 0) && isMetBy(g, 1) -> cleared[g] = seen[g]; step[g] = IDLE }
+    od
+}
+
+proctype job() {
+end:
+    do
+    :: d_step { offset[0] != committedOffset[0] || applied != committedApplied ->
+        committedApplied = applied;
+        committedOffset[0] = offset[0];
+        committedOffset[1] = (has(commitEverySource) -> offset[1] : committedOffset[1]);
+        committedOffset[2] = offset[2]
+    }
+    :: d_step { faults > 0 -> faults--; newEpoch() }
+    // Every epoch is closed, and the leader logs where they stopped.
+    :: d_step { followed < grown ->
+        followed++;
+        start[followed] = (followed == 2 && comesBack -> committedOffset[0] : 0);
+        committedOffset[followed] = (has(startWhereStopped) -> start[followed] : 0);
+        newEpoch()
+    }
+    od
+}
+
+// If the key can come back before the first growth is complete, the job asks an operator and promises no order. That is left out here.
+proctype administrator() {
+end:
+    do
+    :: d_step { grown == 0 || (grown == 1 && (!comesBack || isComplete || !has(askBeforeComeback))) -> grown++ }
+    od
+}
+
+init {
+    atomic {
+        if :: place[1] = 0 :: place[1] = 1 fi;
+        if :: place[2] = 0 :: place[2] = 1 :: place[2] = 2 fi;
+        run producer(0); run producer(1);
+        run source(0); run source(1); run source(2);
+        run job(); run administrator()
+    }
+    timeout -> promise(finishes, committedApplied == bitOf(EVENTS) - 1 && followed == 2)
+}
