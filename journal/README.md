@@ -46,6 +46,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Examples for hand-written codecs](decisions/codec-examples.md)
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
+- [A job follows its input to more partitions, and its keys stay where they are](decisions/growing-inputs.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
 - [A join that is behind goes by its sources' timestamps](decisions/joins-that-are-behind.md)
 - [Rows that are not in time order](decisions/late-rows.md)

@@ -47,6 +47,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ChangingInputIT {
     private static final int KEYS = 40;
 
+    /** {@link GrowingInputIT} has the job that goes on by itself. */
+    private static final String ASK_ON_GROWTH = "--controller-option=--ask-on-growth";
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
 
@@ -69,7 +72,14 @@ class ChangingInputIT {
             out.write(SecondCounts.class.getName().getBytes(UTF_8));
         }
         cluster = new TestCluster(directory.resolve("first"));
-        cluster.upCold("--jar", jar, "--workers=2", "--partitions=2", "--unflushed", "--worker-heap=256m")
+        cluster.upCold(
+                        "--jar",
+                        jar,
+                        "--workers=2",
+                        "--partitions=2",
+                        "--unflushed",
+                        "--worker-heap=256m",
+                        ASK_ON_GROWTH)
                 .succeeds();
         kafka = new StockKafka(cluster.status().bootstrap());
         admin = kafka.admin();
@@ -162,8 +172,8 @@ class ChangingInputIT {
                 "--worker-heap=256m");
 
         try (TestCluster refused = new TestCluster(directory.resolve("refused"))) {
-            Run run = refused.upCold(
-                    Stream.concat(restore.stream(), Stream.of("--name=refused")).toArray());
+            Run run = refused.upCold(Stream.concat(restore.stream(), Stream.of("--name=refused", ASK_ON_GROWTH))
+                    .toArray());
             assertThat(run.exitCode()).isNotZero();
             assertThat(run.output()).contains("is unread, and with 4 partitions its key belongs in", "copy-unread");
         }

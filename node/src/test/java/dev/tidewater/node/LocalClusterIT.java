@@ -238,7 +238,7 @@ class LocalClusterIT {
 
     @Test
     @Order(12)
-    void holdsTheJobWhenItsInputGainsPartitions() throws Exception {
+    void goesOnWhenItsInputGainsPartitions() throws Exception {
         int rejects = kafka.read("rejects").size();
         try (var admin = kafka.admin()) {
             admin.createPartitions(Map.of("readings", NewPartitions.increaseTo(7)))
@@ -267,10 +267,14 @@ class LocalClusterIT {
                             range -> producer.send(new ProducerRecord<>("readings", keyDisplacedInto(range, 7), bill)));
         }
 
-        cluster.awaitStatus(status -> status.workers().stream()
-                .flatMap(worker -> worker.ranges().stream())
-                .allMatch(range -> range.problem().isPresent()));
-        assertThat(cluster.run("status").succeeds()).contains("NOT healthy", "readings", "7 partitions");
+        await().atMost(Run.PATIENCE)
+                .until(() -> kafka.read("usage").stream()
+                                .map(record -> new String(record.key(), StandardCharsets.UTF_8))
+                                .filter(key -> key.startsWith("new-"))
+                                .distinct()
+                                .count()
+                        == 50);
+        cluster.awaitStatus(status -> status.problems().isEmpty());
         assertThat(kafka.read("rejects")).hasSize(rejects);
     }
 

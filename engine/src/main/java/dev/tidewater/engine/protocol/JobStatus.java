@@ -87,7 +87,18 @@ public record JobStatus(
             @Field(2) String topic,
             @Embedded StageIds ids,
             @Field(5) boolean eventTime,
-            @Field(6) List<String> senders) {
+            @Field(6) List<String> senders,
+            @Field(value = 380, optional = true) boolean hasGrown) {
+        public Stage(String name, String topic, StageIds ids, boolean eventTime, List<String> senders) {
+            this(name, topic, ids, eventTime, senders, false);
+        }
+
+        /** How far a range has come in its own partition, or {@link RangeStatus#UNKNOWN}. */
+        public long homeOffsetOf(RangeStatus range) {
+            return hasGrown && range.sources().isEmpty()
+                    ? RangeStatus.UNKNOWN
+                    : range.bySource().getFirst().offset();
+        }
 
         public boolean has(Range range) {
             return indexOf(range) >= 0;

@@ -194,7 +194,7 @@ public record Status(
                     status.range().slice().until(),
                     status.epoch().number(),
                     lowerCase(status.phase()),
-                    PreloadOffsets.shown(status.offset()),
+                    PreloadOffsets.shown(stage.homeOffsetOf(status)),
                     status.lag(),
                     status.watermark(),
                     status.eventsPerSecond(),

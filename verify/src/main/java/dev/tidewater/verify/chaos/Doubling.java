@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Doubles an input's partitions, which misplaces no key and so shows in no record. The job must block before any wrong result,
- * and the way out is a new job from a savepoint of the blocked one. It comes last, since the job is not the same after it.
+ * Doubles an input's partitions, which misplaces no key and so shows in no record. The metering job must go on by itself.
+ * The shop's views lead to a join, so it must block before any wrong result, and the way out is a new job from a savepoint. It comes last, since the job is not the same after it.
  */
 record Doubling(Operator operator) {
     private static final String ITEM = "grown";
@@ -35,13 +35,23 @@ record Doubling(Operator operator) {
                 () -> operator.workload() instanceof MeteringWorkload metering ? ofReadings(metering) : ofViews());
     }
 
-    /** The heir writes to the same topics, so the usual checks see whatever either job gets wrong. */
+    /** The usual checks see whatever the job gets wrong. */
     private boolean ofReadings(MeteringWorkload metering) throws IOException {
+        long plan = operator.setting().api().latest().orElseThrow().plan().number();
         List<TopicPartition> added = Follower.partitionsOf(metering.inputs(), partitions(), 2 * partitions());
         metering.follower().followNew(added, () -> operator.kafka().grow(Sender.TOPIC, 2 * partitions()));
         metering.flush();
         metering.billEveryMeterAfterDoubling();
-        return handOver(Sender.TOPIC, MeteringWorkload.JOB);
+        return operator.await(
+                "the job reads the new partitions",
+                () -> operator.setting()
+                                .api()
+                                .status()
+                                .filter(status -> status.health().healthy()
+                                        && status.plan().number() > plan)
+                                .isPresent()
+                        ? Optional.empty()
+                        : Optional.of("its status does not say so"));
     }
 
     /**

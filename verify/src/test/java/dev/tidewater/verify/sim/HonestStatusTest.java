@@ -5,6 +5,7 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.OutputRecords;
@@ -20,6 +21,7 @@ import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimTransaction;
 import dev.tidewater.verify.sim.world.Weather;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -69,6 +71,9 @@ class HonestStatusTest extends StagedJob {
 
     @Test
     void theLagOfAnInputThatHasGainedPartitionsIsUnknown() {
+        cluster.operate(Scaling.MANUAL.followingGrowth(false), Duration.ZERO);
+        cluster.controllers().forEach(Machine::losePower);
+        cluster.controllers().forEach(cluster::boot);
         cluster.kafka().grow(Ledger.INPUT, 2 * scenario.partitions());
         senders.sendAfterGrowth(2 * scenario.partitions());
         await(

@@ -2,12 +2,14 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ class ReplacedInputTest extends StagedJob {
         cluster.kafka()
                 .observe((partition, _, entry) ->
                         LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
+        cluster.operate(Scaling.MANUAL.followingGrowth(false), Duration.ZERO);
         cluster.start();
         operator.watch();
         await(

@@ -94,10 +94,12 @@ public final class Assignments {
             when !input.verdicts()
                     .equals(state.layout().inputs().get(stage).state().verdicts()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input)
-            when !input.growths().equals(state.layout().inputs().get(stage).state().growths()) -> changedForAll();
+            when !input.growths()
+                    .equals(state.layout().inputs().get(stage).state().growths()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
-                        .forEach(partition -> state.layout().readersOf(stage, partition).forEach(home -> changed(Range.whole(home))));
+                        .forEach(partition ->
+                                state.layout().readersOf(stage, partition).forEach(home -> changed(Range.whole(home))));
             case ControlEvent.Created _,
                     ControlEvent.Restored _,
                     ControlEvent.OutputAdded _,

@@ -218,7 +218,8 @@ public final class StatusBuilder {
                 input.topic(),
                 state.layout().ids().ofStage(number),
                 job.hasEventTime(stage),
-                job.sendersTo(stage).stream().map(Stage::name).toList());
+                job.sendersTo(stage).stream().map(Stage::name).toList(),
+                input.history().hasGrown());
     }
 
     /** With several stages, a range's number does not say where to look in Kafka. */

@@ -75,10 +75,14 @@ public final class GrowthSenders {
             world.timeline().after(dice.uniform(0, nanos), () -> {
                 List<String> some = paused ? List.of() : List.of(anyKey(), anyKey(), anyKey());
                 some.forEach(key -> send(producer, key));
-                counts[producer] = partitions();
+                learn(producer);
                 some.forEach(key -> send(producer, key));
             });
         }
+    }
+
+    public void learn(int producer) {
+        counts[producer] = partitions();
     }
 
     public void learnNow() {

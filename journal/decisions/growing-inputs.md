@@ -1,0 +1,32 @@
+# A job follows its input to more partitions, and its keys stay where they are
+
+## The problem
+One `kafka-topics --alter --partitions` blocked a job. A trial from outside followed the advice in `status`, and needed stopped producers, a new topic, `copy-unread` and a new job. Other teams do not move their producers.
+
+Producers learn a new number minutes apart. Meanwhile a key's records arrive in two partitions, so whoever owns the key must read both, or be sent what the other has.
+
+## Options
+Only the last was built. The costs of the others are counted from the code, not measured.
+
+| option | what it costs | why not |
+| --- | --- | --- |
+| Wait for the last producer, and rewrite the state | a stop of five minutes, and then [13 s for each 488 MiB](changing-inputs.md#another-number-of-partitions) | the job is not live |
+| Forward records to their owners through a topic | a second trip through Kafka for each forwarded event; a stage and a topic that appear at run time; each hold for order waits for another worker's commit | the owner still needs two sources, so this is the last option and more |
+| Merge the partitions into one virtual log, by a topic of cuts | a write before each read; every offset that users see needs translating | one watermark over the merged log makes a backlog late |
+| Move keys to their new partitions by post-copy | files, spans and timers that are filtered by partitioner; predecessors that overlap in their hashes | late producers still need the last option. It can be added on top, and is what would give each new partition its own worker |
+| **A range reads every partition that can have its keys** | each record is fetched (first number) / gcd times; two more answers from the brokers on an event's path | chosen: ownership, state and moves do not change at all |
+
+## What we had wrong at first
+- **One source for each partition is not enough.** With 40, 60 and 80 partitions, one key goes from partition a to b while another goes from b to a. Each partition's head then waits for the other's end. So a source is a partition and a generation.
+- **A record's owner must not depend on when it is read.** A stray that fits a later number by luck would be rejected by one range and counted by another, or passed over by both. So each number counts from a logged offset on.
+  That offset is for each key hash, since the ranges of one partition stop at different offsets, and a stage without event time has read past records of the new number by then.
+- **Evidence of a missed number comes too late.** We meant to block at the first record that fits only a number in between. By then the same producer's next record may have been applied. So the job asks unless a worker was watching.
+- **No reader can order a key that comes back.** Between two reads, a partition may get a key's first and third record and another partition its second, which looks the same as two old records and a new one. The model finds that at once without `askBeforeComeback`.
+  So a second growth to no multiple needs the first to be over, or an operator's word.
+- The first simulated runs hung in 33 of 60 seeds, since the leader sent no assignment when it had logged the starts.
+
+## Figures
+FIGURES
+
+## `--ask-on-growth`
+Once a job has followed its input, each range is at its own offset in each partition, and no savepoint of it can be regrouped on that topic. An operator who wants the keys moved, say before 40 becomes 41, must be able to keep the job from following.

@@ -1,0 +1,176 @@
+package dev.tidewater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidewater.api.JobProvider;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job's input grows three times while two producers send the same keys, and the job is rescaled and loses its workers. */
+class GrowingInputIT {
+    private static final int KEYS = 30;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    /** What the results must be. */
+    private final List<String> events = new ArrayList<>();
+
+    private final Map<String, Integer> numbers = new HashMap<>();
+    private final Map<String, Integer> seconds = new HashMap<>();
+    private long millis = 1000;
+
+    @Test
+    void everyEventCountsOnceInItsProducersOrderAndEveryWindowIsWhole() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.upCold(
+                            "--jar",
+                            jar(),
+                            "--workers=2",
+                            "--spares=1",
+                            "--partitions=4",
+                            "--unflushed",
+                            "--worker-heap=256m")
+                    .succeeds();
+            StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+            try (Admin admin = kafka.admin();
+                    KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+                send(producer, "quick", 4);
+                awaitEvents(kafka);
+
+                grow(admin, 6);
+                send(producer, "quick", 4, 6);
+                send(producer, "slow", 4);
+                awaitEventsOrFollow(cluster, kafka);
+
+                cluster.run("rescale", "3").succeeds();
+                grow(admin, 12);
+                send(producer, "quick", 6, 12);
+                send(producer, "slow", 4);
+                awaitEventsOrFollow(cluster, kafka);
+                cluster.kill("w1");
+                send(producer, "slow", 4, 12);
+                awaitEvents(kafka);
+
+                grow(admin, 16);
+                send(producer, "quick", 12, 16);
+                cluster.awaitStatus(status -> status.problems().toString().contains("has 16 partitions but had 12"));
+                Run unconfirmed = cluster.run("follow-input", "--stage", "events");
+                assertThat(unconfirmed.exitCode()).isEqualTo(7);
+                assertThat(unconfirmed.output()).contains("back in a partition", "Nothing has been changed");
+                cluster.run("follow-input", "--partition-counts=16", "--yes").succeeds();
+                awaitEvents(kafka);
+
+                List<String> windows = seconds.entrySet().stream()
+                        .map(each -> each.getKey() + " " + each.getValue())
+                        .toList();
+                millis += 1000;
+                for (int partition = 0; partition < 16; partition++) {
+                    send(producer, "last", keyIn(partition, 16), 16, millis);
+                }
+                assertThat(awaitResults(kafka, "second", windows.size())).containsExactlyInAnyOrderElementsOf(windows);
+                assertThat(kafka.read("rejects")).isEmpty();
+            }
+        }
+    }
+
+    /** Every key once by each number of partitions in turn, as a producer does that learns of a growth between two records. */
+    private void send(KafkaProducer<byte[], byte[]> producer, String name, int... counts) throws Exception {
+        for (int key = 0; key < KEYS; key++) {
+            for (int count : counts) {
+                millis += 20;
+                send(producer, name, "k" + key, count, millis);
+            }
+        }
+    }
+
+    private void send(KafkaProducer<byte[], byte[]> producer, String name, String key, int count, long atMillis)
+            throws Exception {
+        int number = numbers.merge(name + key, 1, Integer::sum);
+        byte[] value = (name + " " + number + " " + atMillis).getBytes(UTF_8);
+        producer.send(new ProducerRecord<>("events", partitionOf(key, count), key.getBytes(UTF_8), value))
+                .get();
+        events.add(key + " event " + name + " " + number + " after " + (number - 1));
+        seconds.merge(key + " second " + atMillis / 1000, 1, Integer::sum);
+    }
+
+    /** On a crowded machine the workers may not have looked for so long that the job asks. */
+    private void awaitEventsOrFollow(TestCluster cluster, StockKafka kafka) {
+        await().atMost(Run.PATIENCE).until(() -> {
+            boolean isDone = resultsOf(kafka, "event").size() >= events.size();
+            if (!isDone && cluster.run("follow-input").output().contains("may have missed")) {
+                cluster.run("follow-input", "--yes");
+            }
+            return isDone;
+        });
+        awaitEvents(kafka);
+    }
+
+    private void awaitEvents(StockKafka kafka) {
+        assertThat(awaitResults(kafka, "event", events.size())).containsExactlyInAnyOrderElementsOf(events);
+    }
+
+    private static List<String> awaitResults(StockKafka kafka, String kind, int count) {
+        return await().atMost(Run.PATIENCE).until(() -> resultsOf(kafka, kind), results -> results.size() >= count);
+    }
+
+    private static List<String> resultsOf(StockKafka kafka, String kind) {
+        return kafka.read("results").stream()
+                .map(record -> new String(record.key(), UTF_8) + " " + new String(record.value(), UTF_8))
+                .filter(result -> result.contains(" " + kind + " "))
+                .toList();
+    }
+
+    private static void grow(Admin admin, int count) throws Exception {
+        admin.createPartitions(Map.of("events", NewPartitions.increaseTo(count)))
+                .all()
+                .get();
+    }
+
+    private static String keyIn(int partition, int count) {
+        return IntStream.iterate(0, key -> key + 1)
+                .mapToObj(key -> "k" + key)
+                .filter(key -> partitionOf(key, count) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static int partitionOf(String key, int count) {
+        byte[] bytes = key.getBytes(UTF_8);
+        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, count);
+    }
+
+    private Path jar() throws IOException {
+        Path jar = directory.resolve("orders.jar");
+        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
+            String name = ProducerOrders.class.getName().replace('.', '/') + ".class";
+            out.putNextEntry(new JarEntry(name));
+            try (InputStream in = ProducerOrders.class.getResourceAsStream("/" + name)) {
+                in.transferTo(out);
+            }
+            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
+            out.write(ProducerOrders.class.getName().getBytes(UTF_8));
+        }
+        return jar;
+    }
+}

@@ -1,0 +1,323 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.problem.CallProblem;
+import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.ProblemCode;
+import dev.tidewater.verify.sim.check.GrowthChecker;
+import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.clients.GrowthSenders;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.jobs.Tallies;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** When a job follows its input to more partitions by itself, and what an operator can do when it does not. The input begins with four. */
+class GrowingInputTest {
+    private static final Tallies.Shape UNTIMED = new Tallies.Shape(0, false);
+
+    private final Scenario scenario = Scenario.ofFleet(4);
+    private final World world = World.create(new Dice(1).fork());
+    private final GrowthChecker checker = new GrowthChecker(UNTIMED, world.coverage());
+    private final List<String> deadLetters = new ArrayList<>();
+    private Cluster cluster;
+    private Operator operator;
+    private GrowthSenders senders;
+
+    @Test
+    void itGoesOnByItselfWithinHalfASecond() {
+        startTallies();
+
+        grow(6);
+        senders.touchEverything();
+        world.timeline().runFor(500 * MILLIS);
+
+        assertThat(checker.missingEvent()).isEmpty();
+        awaitNoProblem();
+    }
+
+    @Test
+    void aProducersOrderHoldsWhileADeposedLeaderSaysThatTheOldPartitionHasEnded() {
+        startTallies();
+        grow(8);
+        awaitNoProblem();
+        String key = senders.keyIn(5);
+
+        for (int broker = 0; broker < SimKafka.BROKERS; broker++) {
+            Runnable end = cluster.kafka().broker(broker).depose();
+            senders.send(broker, key);
+            senders.learn(broker);
+            senders.send(broker, key);
+            awaitResults();
+            end.run();
+        }
+    }
+
+    @Test
+    void aJobThatWasDownAsksForTheNumbersThatItMayHaveMissed() {
+        startTallies();
+        cluster.machines().forEach(Machine::losePower);
+        grow(6);
+        senders.touchEverything();
+        grow(12);
+        senders.touchEverything();
+        cluster.machines().forEach(cluster::boot);
+
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater follow-input --stage tallied");
+        world.timeline().runFor(10 * SECONDS);
+        assertThat(follow(false).text()).contains("may have missed", "from 4 to 12", "--partition-counts");
+        assertThat(follow(true, 6).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        assertThat(follow(true, 12, 6).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        assertThat(follow(true, 6, 12, 24).text()).contains("up to its present 12");
+        assertThat(checker.missingEvent()).isPresent();
+
+        assertThat(follow(true, 4, 6, 12).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        awaitResults();
+        awaitNoProblem();
+        assertThat(follow(true).text()).contains("no worker has seen");
+    }
+
+    @Test
+    void keysThatComeBackSoonAfterAGrowthNeedAnOperator() {
+        startTallies();
+        grow(6);
+        senders.touchEverything();
+        awaitResults();
+
+        grow(8);
+        senders.touchEverything();
+        world.timeline().runFor(10 * SECONDS);
+
+        assertThat(checker.missingEvent()).isPresent();
+        assertThat(follow(false).text()).contains("back in a partition").doesNotContain("may have missed");
+        assertThat(follow(true).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        awaitResults();
+    }
+
+    @Test
+    void onceAGrowthIsCompleteTheNextMayBeToAnyNumber() {
+        startTallies();
+        grow(6);
+        senders.touchEverything();
+        world.timeline().runFor(21 * 60 * SECONDS);
+
+        senders.touchEverything();
+        grow(8);
+        senders.send(1, senders.keyIn(0));
+        senders.learnWithin(10 * MILLIS);
+        world.timeline().runFor(SECONDS);
+        senders.touchEverything();
+
+        awaitResults();
+    }
+
+    @Test
+    void recordsThatANewPartitionLosesUnreadAreSkippedOnlyWhenAnOperatorSaysSo() {
+        startTallies();
+        grow(6);
+        awaitNoProblem();
+        cluster.workers().forEach(Machine::losePower);
+        produce(5, "lost", "0 0");
+        partition(5).trim(partition(5).extent().end());
+        senders.touchEverything();
+        cluster.workers().forEach(cluster::boot);
+
+        assertThat(awaitProblem(InputProblem.INPUT_TRIMMED).text()).contains("tallied-5");
+        world.timeline().runFor(5 * SECONDS);
+
+        assertThat(remedy(new Remedy.ResetInput("", false, List.of()), true).text())
+                .contains("tallied-5: offsets 0 to 0 are never processed");
+        awaitResults();
+    }
+
+    @Test
+    void aGrownTopicThatIsCreatedAgainIsReadFromItsStart() {
+        startTallies();
+        grow(6);
+        senders.touchEverything();
+        awaitResults();
+
+        cluster.kafka().recreate(Tallies.INPUT, 6);
+        senders.touchEverything();
+        awaitProblem(InputProblem.INPUT_RECREATED);
+
+        assertThat(remedy(new Remedy.ResetInput("", false, List.of()), true).kind())
+                .isEqualTo(RemedyAnswer.Kind.APPLIED);
+        awaitResults();
+    }
+
+    @Test
+    void aRecordThatBlocksItsRangeIsNamedAndSkippedWhereKafkaHasIt() {
+        start(Job.reading(Tallies.INPUT, Codecs.STRING, Codecs.STRING)
+                .deadLetters(Tallies.REJECTS)
+                .onFailure(OnFailure.HOLD)
+                .process((_, _, context) -> {
+                    throw new IllegalStateException("from partition "
+                            + context.inputRecord().orElseThrow().partition());
+                }));
+        grow(6);
+        produce(5, senders.keyIn(5), "poison");
+
+        Problem blocked = awaitProblem(CallProblem.RECORD_BLOCKED);
+        assertThat(blocked.text()).contains("from partition 5", "--partition 5 --offset 0");
+        CallSite site = CallSite.ofRecord(Tallies.INPUT, new Partition(Tallies.INPUT, 5), 0);
+        assertThat(remedy(new Remedy.SkipRecord(site, true, false), true).kind())
+                .isEqualTo(RemedyAnswer.Kind.APPLIED);
+
+        awaitNoProblem();
+        assertThat(deadLetters).containsExactly("poison");
+        await(
+                "the skip to be spent",
+                () -> remedy(new Remedy.SkipRecord(site, true, false), false)
+                        .text()
+                        .contains("already gone past"));
+    }
+
+    @Test
+    void aTableStaysBlocked() {
+        start(Job.reading(Tallies.INPUT, Codecs.STRING, Codecs.STRING)
+                .takingTombstones()
+                .process((_, _, _) -> {}));
+
+        grow(8);
+
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater savepoint take --stop");
+        assertThat(follow(true).text()).contains("cannot follow");
+    }
+
+    @Test
+    void aStageThatIsNotPartitionedByKeyAsksUnlessTheNumberIsAMultiple() {
+        start(Job.reading(Tallies.INPUT, Codecs.STRING, Codecs.STRING)
+                .partitionedBy(Partitioner.NONE)
+                .deadLetters(Tallies.REJECTS)
+                .process((_, value, _) -> {
+                    throw new BadRecordException(value);
+                }));
+        grow(8);
+        produce(7, "any", "first");
+        await("the first record", () -> deadLetters.size() == 1);
+
+        grow(9);
+        produce(8, "any", "second");
+        world.timeline().runFor(10 * SECONDS);
+        assertThat(follow(false).text()).contains("not partitioned by key");
+        assertThat(deadLetters).hasSize(1);
+
+        follow(true);
+        awaitNoProblem();
+        assertThat(deadLetters).containsExactly("first", "second");
+    }
+
+    private void startTallies() {
+        start(Tallies.job(UNTIMED, scenario.partitioner()));
+        cluster.kafka().observe(checker);
+        senders.touchEverything();
+        awaitResults();
+    }
+
+    private void start(Job job) {
+        Trace.silence();
+        cluster = new Cluster(world, scenario, _ -> job);
+        operator = new Operator(world, scenario, cluster, Optional::empty);
+        senders = new GrowthSenders(world, scenario, cluster.kafka(), checker);
+        cluster.kafka().observe((partition, _, entry) -> {
+            if (partition.topic().equals(Tallies.REJECTS)) {
+                deadLetters.add(new String(Objects.requireNonNull(entry.value()), StandardCharsets.UTF_8));
+            }
+        });
+        cluster.start();
+        operator.watch();
+        await(
+                "the workers",
+                () -> operator.status()
+                        .filter(status ->
+                                status.workers().size() == cluster.workers().size())
+                        .isPresent());
+        operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+        awaitNoProblem();
+    }
+
+    private void grow(int count) {
+        cluster.kafka().grow(Tallies.INPUT, count);
+    }
+
+    private SimPartition partition(int index) {
+        return cluster.kafka().partitions(Tallies.INPUT).get(index);
+    }
+
+    private void produce(int index, String key, String value) {
+        Entry entry = new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(value), List.of());
+        partition(index).produce(List.of(entry), world.timeline().wallMillis(), 0);
+    }
+
+    private RemedyAnswer follow(boolean confirmed, Integer... counts) {
+        return remedy(new Remedy.FollowInput("", List.of(counts)), confirmed);
+    }
+
+    private RemedyAnswer remedy(Remedy remedy, boolean confirmed) {
+        List<Result<RemedyAnswer>> answers = new ArrayList<>();
+        operator.client().remedy(remedy, confirmed, answers::add);
+        await("an answer", () -> !answers.isEmpty());
+        return ((Result.Ok<RemedyAnswer>) answers.getFirst()).value();
+    }
+
+    private Problem awaitProblem(ProblemCode code) {
+        await(code.toString(), () -> problems().anyMatch(problem -> problem.is(code)));
+        return problems().filter(problem -> problem.is(code)).findFirst().orElseThrow();
+    }
+
+    /** It gives the workers time to find one first. */
+    private void awaitNoProblem() {
+        world.timeline().runFor(3 * SECONDS);
+        await(
+                "a healthy job",
+                () -> operator.status().isPresent() && problems().findAny().isEmpty());
+    }
+
+    private Stream<Problem> problems() {
+        return operator.status().stream().flatMap(status -> status.problems().stream());
+    }
+
+    private void awaitResults() {
+        Patience.forSavepoints(world, cluster).await("every result", checker::missingEvent);
+    }
+
+    private void await(String goal, BooleanSupplier reached) {
+        Patience.forSavepoints(world, cluster)
+                .await(
+                        goal,
+                        () -> reached.getAsBoolean()
+                                ? Optional.empty()
+                                : Optional.of("the problems are " + problems().toList()));
+    }
+}
