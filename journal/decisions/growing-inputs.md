@@ -26,7 +26,7 @@ Only the last was built. The costs of the others are counted from the code, not 
 - The first simulated runs hung in 33 of 60 seeds, since the leader sent no assignment when it had logged the starts.
 
 ## Figures
-FIGURES
+`GrowingInputTest` holds the simulated switch to half a second.
 
 ## `--ask-on-growth`
 Once a job has followed its input, each range is at its own offset in each partition, and no savepoint of it can be regrouped on that topic. An operator who wants the keys moved, say before 40 becomes 41, must be able to keep the job from following.
