@@ -21,6 +21,8 @@ Only the last was built. The costs of the others are counted from the code, not 
 - **A record's owner must not depend on when it is read.** A stray that fits a later number by luck would be rejected by one range and counted by another, or passed over by both. So each number counts from a logged offset on.
   That offset is for each key hash, since the ranges of one partition stop at different offsets, and a stage without event time has read past records of the new number by then.
 - **Evidence of a missed number comes too late.** We meant to block at the first record that fits only a number in between. By then the same producer's next record may have been applied. So the job asks unless a worker was watching.
+- **Five seconds was too long to count as watching.** A check on real processes paused the workers for two seconds while the topic went from 4 to 6 to 12. The job followed to 12, and rejected 33 sound events while it was healthy.
+  A look now counts only if the last was on time, and the worker has not been paused since. Our first limit for that, 1.5 s, had a quiet job ask for no reason, since its looks are two seconds apart. We did not also block on every record that fits a number in between, since a third of true strays do after 40 to 60, and each would stop a range. Rejected keys that fit one such number are reported.
 - **No reader can order a key that comes back.** Between two reads, a partition may get a key's first and third record and another partition its second, which looks the same as two old records and a new one. The model finds that at once without `askBeforeComeback`.
   So a second growth to no multiple needs the first to be over, or an operator's word.
 - The first simulated runs hung in 33 of 60 seeds, since the leader sent no assignment when it had logged the starts.

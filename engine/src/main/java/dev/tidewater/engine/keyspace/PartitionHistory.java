@@ -2,6 +2,7 @@ package dev.tidewater.engine.keyspace;
 
 import dev.tidewater.api.Partitioner;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -53,6 +54,11 @@ public final class PartitionHistory {
 
     public boolean awaitsStarts() {
         return hasGrown() && growths.getLast().awaitsStarts();
+    }
+
+    /** The numbers between those that it has, which the topic may have had unnoticed. */
+    public IntStream countsInBetween() {
+        return IntStream.range(homes(), partitions()).filter(count -> Arrays.binarySearch(counts, count) < 0);
     }
 
     /** The part that an epoch goes by. */

@@ -88,14 +88,14 @@ public record JobStatus(
             @Embedded StageIds ids,
             @Field(5) boolean eventTime,
             @Field(6) List<String> senders,
-            @Field(value = 380, optional = true) boolean hasGrown) {
+            @Field(value = 380, optional = true) int addedPartitions) {
         public Stage(String name, String topic, StageIds ids, boolean eventTime, List<String> senders) {
-            this(name, topic, ids, eventTime, senders, false);
+            this(name, topic, ids, eventTime, senders, 0);
         }
 
         /** How far a range has come in its own partition, or {@link RangeStatus#UNKNOWN}. */
         public long homeOffsetOf(RangeStatus range) {
-            return hasGrown && range.sources().isEmpty()
+            return addedPartitions > 0 && range.sources().isEmpty()
                     ? RangeStatus.UNKNOWN
                     : range.bySource().getFirst().offset();
         }

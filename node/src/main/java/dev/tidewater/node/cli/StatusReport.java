@@ -34,7 +34,13 @@ final class StatusReport {
                         problems.isEmpty() ? "healthy" : "NOT healthy",
                         Words.count(status.activeWorkers(), "worker"),
                         Words.count(status.spares().size(), "spare"),
-                        Words.count(status.partitions(), "partition")));
+                        Words.count(
+                                status.partitions()
+                                        + status.stages().stream()
+                                                .mapToInt(stage ->
+                                                        stage.addedPartitions().orElse(0))
+                                                .sum(),
+                                "partition")));
         problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
         if (problems.size() > MOST_PROBLEMS) {
             text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MOST_PROBLEMS));

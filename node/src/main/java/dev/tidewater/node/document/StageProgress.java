@@ -13,6 +13,7 @@ import java.util.Optional;
  * How far one stage has come, worked out from its ranges.
  *
  * @param firstPartition the number that the job's ranges give to partition 0 of the topic
+ * @param addedPartitions those that the topic has gained since the job began, which have no ranges of their own
  * @param lag the records from each partition's slowest range to its end, or -1 if that is not known
  * @param watermark the lowest of its ranges'; empty without event time, and until every range has one
  * @param watermarkLagMillis how far that is behind the time of day; negative if it is in the future
@@ -24,6 +25,7 @@ public record StageProgress(
         String topic,
         int firstPartition,
         int partitions,
+        Optional<Integer> addedPartitions,
         long eventsPerSecond,
         long lag,
         Optional<Long> watermark,
@@ -69,6 +71,7 @@ public record StageProgress(
                 stage.topic(),
                 stage.ids().idOf(0),
                 stage.partitions(),
+                Optional.of(stage.addedPartitions()).filter(added -> added > 0),
                 ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
                 RangeStatus.lagOf(ranges),
                 watermark,

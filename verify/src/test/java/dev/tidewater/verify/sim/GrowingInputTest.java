@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +106,35 @@ class GrowingInputTest {
         awaitResults();
         awaitNoProblem();
         assertThat(follow(true).text()).contains("no worker has seen");
+    }
+
+    @Test
+    void workersThatWerePausedForTwoSecondsMayHaveMissedANumber() {
+        startTallies();
+        cluster.machines()
+                .forEach(machine ->
+                        world.timeline().after(2 * SECONDS, machine.loop().pause()));
+        grow(6);
+        senders.touchEverything();
+        world.timeline().runFor(300 * MILLIS);
+        grow(12);
+        world.timeline().runFor(10 * SECONDS);
+
+        assertThat(follow(true, 6, 12).text()).contains("may have missed");
+        awaitResults();
+    }
+
+    @Test
+    void aProducerThatGoesByANumberWhichCameAndWentUnseenIsNamed() {
+        start(Tallies.job(UNTIMED, scenario.partitioner()));
+        grow(6);
+        senders.learn(1);
+        grow(12);
+        awaitNoProblem();
+
+        IntStream.range(0, 400).forEach(key -> senders.send(1, "k" + key));
+
+        assertThat(awaitProblem(InputProblem.INPUT_MISPLACED).text()).contains("over 6 partitions");
     }
 
     @Test

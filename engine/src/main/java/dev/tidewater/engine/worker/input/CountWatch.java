@@ -2,7 +2,6 @@ package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.GrowthSighting;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -10,9 +9,6 @@ import java.util.function.BooleanSupplier;
 
 /** Remembers the numbers of partitions that one term has seen a stage's input have, and whether it can have missed any. */
 final class CountWatch {
-    /** A topic is taken to keep each of its numbers for longer than this. */
-    private static final long UNNOTICED_NANOS = Duration.ofSeconds(5).toNanos();
-
     private final Loop loop;
     private final BooleanSupplier canFollow;
     private final Runnable onSighting;
@@ -21,6 +17,9 @@ final class CountWatch {
 
     /** When the topic was last known to have no more than that. */
     private OptionalLong seenNanos = OptionalLong.empty();
+
+    /** When its worker last came back from a pause. */
+    private long wokeNanos = Long.MIN_VALUE;
 
     /** @param canFollow whether the stage goes on after a growth. If not, nobody needs to hear of the numbers */
     CountWatch(Loop loop, int partitions, BooleanSupplier canFollow, Runnable onSighting) {
@@ -43,10 +42,14 @@ final class CountWatch {
         return sightings.isEmpty() || !canFollow() ? List.of() : List.copyOf(sightings);
     }
 
-    /** Takes a broker's answer to a question that was asked at this time. */
-    void onCount(int partitions, long askedNanos) {
+    /**
+     * Takes a broker's answer to a question that was asked at this time.
+     *
+     * @param blindNanos the longest time between two answers while all is well. A topic is taken to keep each number for longer
+     */
+    void onCount(int partitions, long askedNanos, long blindNanos) {
         if (partitions > latest) {
-            boolean wasWatched = seenNanos.isPresent() && loop.nanos() - seenNanos.getAsLong() < UNNOTICED_NANOS;
+            boolean wasWatched = seenNanos.isPresent() && seenNanos.getAsLong() >= wokeNanos && loop.nanos() - seenNanos.getAsLong() < blindNanos;
             sightings.add(new GrowthSighting(partitions, wasWatched));
             latest = partitions;
             if (canFollow()) {
@@ -56,6 +59,11 @@ final class CountWatch {
         if (partitions == latest) {
             seenNanos = OptionalLong.of(askedNanos);
         }
+    }
+
+    /** A running worker looks as soon as a record seems misplaced, and so sees even a brief number that a producer uses. A paused one cannot. */
+    void onPause() {
+        wokeNanos = loop.nanos();
     }
 
     /** Says that the job reads by this number from now on. */

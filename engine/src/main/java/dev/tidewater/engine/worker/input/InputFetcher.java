@@ -77,6 +77,10 @@ public final class InputFetcher {
     private final ReadRounds rounds;
     private final LongSupplier earliestMillis;
     private final long retryNanos;
+
+    /** A longer time between two ticks is a pause. */
+    private final long pauseNanos;
+
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<From>> readsInFlight = new HashMap<>();
     private final List<PartitionCheck> partitionChecks = new ArrayList<>();
@@ -95,6 +99,7 @@ public final class InputFetcher {
     private long loanTickets;
     private long serial;
     private long lastWatchNanos;
+    private long lastTickNanos;
     private int watchesInFlight;
     private boolean sampling;
     private int sampled = -1;
@@ -125,6 +130,7 @@ public final class InputFetcher {
         this.hops = rounds;
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
+        this.pauseNanos = settings.tickInterval().plusMillis(500).toNanos();
         this.stakes = stakes;
         this.acceptsCompaction = acceptsCompaction;
         this.tombstones = new TombstoneGuard(ports);
@@ -139,6 +145,7 @@ public final class InputFetcher {
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastWatchNanos = ports.loop().nanos();
+this.lastTickNanos = lastWatchNanos;
     }
 
     /** Gives the topics between stages rounds of their own, whenever this is less than the time between the others. */
@@ -192,7 +199,7 @@ public final class InputFetcher {
 
     public PlacementWatch placementOf(Stage<?, ?> stage, int partition) {
         return placements.of(
-                stage, layout.inputs().get(layout.stageOf(partition)).partitions());
+                stage, layout.inputs().get(layout.stageOf(partition)).history());
     }
 
     public InputQueue open(Range range, long offsetHint) {
@@ -346,6 +353,10 @@ public final class InputFetcher {
     /** A range that is held stops reading once its queue is full, and only this tells it how far behind it falls. */
     public void watchEnds() {
         long now = ports.loop().nanos();
+        if (now - lastTickNanos > pauseNanos) {
+            partitionChecks.forEach(PartitionCheck::onPause);
+        }
+        lastTickNanos = now;
         if (now - lastWatchNanos < WATCH_NANOS || watchesInFlight > 0) {
             return;
         }
@@ -626,9 +637,9 @@ public final class InputFetcher {
         } else if (failed.fault() == Result.Fault.REFUSED && queue.hasStarted()) {
             checkEnd(queue);
         }
-        long pauseNanos = failed.fault() == Result.Fault.UNAVAILABLE ? retryNanos / 8 : retryNanos;
-        queue.retryAtNanos = ports.loop().nanos() + pauseNanos;
-        ports.loop().schedule(pauseNanos, this::refill);
+        long restNanos = failed.fault() == Result.Fault.UNAVAILABLE ? retryNanos / 8 : retryNanos;
+        queue.retryAtNanos = ports.loop().nanos() + restNanos;
+        ports.loop().schedule(restNanos, this::refill);
     }
 
     /** An offset past the end must not come right merely because the log grows past it again. */

@@ -48,6 +48,9 @@ public final class PartitionCheck {
     /** A description lists every partition, so large ones are asked for less often. */
     private static final long LOOK_NANOS_PER_PARTITION = Duration.ofMillis(10).toNanos();
 
+    /** It is asked whether a look is due only once a second, and an answer takes time. */
+    private static final long LOOK_SLACK_NANOS = Duration.ofMillis(1500).toNanos();
+
     private static final long RECOUNT_NANOS = Duration.ofMillis(50).toNanos();
 
     private final Ports ports;
@@ -146,10 +149,17 @@ public final class PartitionCheck {
     }
 
     void lookIfDue() {
-        long intervalNanos = Math.max(LOOK_NANOS, LOOK_NANOS_PER_PARTITION * input.topicPartitions());
-        if (stake != Stake.NOTHING && ports.loop().nanos() - lookedNanos >= intervalNanos) {
+        if (stake != Stake.NOTHING && ports.loop().nanos() - lookedNanos >= lookNanos()) {
             look();
         }
+    }
+
+    void onPause() {
+ counts.onPause();
+ }
+
+    private long lookNanos() {
+        return Math.max(LOOK_NANOS, LOOK_NANOS_PER_PARTITION * input.topicPartitions());
     }
 
     /** The stage waits for the new number, which some brokers may not have heard yet. */
@@ -181,10 +191,10 @@ public final class PartitionCheck {
                 recreation = Optional.of(
                         InputProblems.recreated("topic " + input.topic() + " was deleted and created again", input));
             } else if (topic.partitions() > input.topicPartitions()) {
-                counts.onCount(topic.partitions(), askedNanos);
+                counts.onCount(topic.partitions(), askedNanos, lookNanos() + LOOK_SLACK_NANOS);
                 onGrown();
             } else if (!grown) {
-                counts.onCount(topic.partitions(), askedNanos);
+                counts.onCount(topic.partitions(), askedNanos, lookNanos() + LOOK_SLACK_NANOS);
             }
         });
     }
@@ -214,7 +224,7 @@ public final class PartitionCheck {
                     }
                     ask();
                 } else {
-                    counts.onCount(firstNew.index(), askedNanos);
+                    counts.onCount(firstNew.index(), askedNanos, lookNanos() + LOOK_SLACK_NANOS);
                     covered.forEach(Runnable::run);
                     onAnswer.run();
                     ask();

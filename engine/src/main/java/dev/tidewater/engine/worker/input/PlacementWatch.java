@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.input;
 
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.MisplacedKeys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -27,7 +27,7 @@ public final class PlacementWatch {
     private static final int MAX_UNEXPLAINED_KEYS = 64;
 
     private final Stage<?, ?> stage;
-    private final int partitions;
+    private PartitionHistory history;
     private MisplacedKeys keys;
     private long placed;
     private long misplaced;
@@ -35,13 +35,28 @@ public final class PlacementWatch {
     private boolean hasNews;
     private boolean isTroubled;
     private long foundNanos;
-    private Optional<Partitioner> culprit = Optional.empty();
+    private Optional<MisplacedKeys.Placement> culprit = Optional.empty();
 
-    PlacementWatch(Stage<?, ?> stage, int partitions, long nowNanos) {
+    PlacementWatch(Stage<?, ?> stage, PartitionHistory history, long nowNanos) {
         this.stage = stage;
-        this.partitions = partitions;
-        this.keys = new MisplacedKeys(partitions);
+        this.history = history;
+        this.keys = newKeys();
         this.halvedNanos = nowNanos;
+    }
+
+    void follow(PartitionHistory latest) {
+        if (latest.partitions() > history.partitions()) {
+            history = latest;
+            keys = newKeys();
+        }
+    }
+
+    private MisplacedKeys newKeys() {
+        return new MisplacedKeys(
+                history.partitions(),
+                history.countsInBetween()
+                        .mapToObj(count -> new MisplacedKeys.Placement(stage.partitioner(), count))
+                        .toList());
     }
 
     public void onPlaced() {
@@ -73,9 +88,9 @@ public final class PlacementWatch {
     }
 
     private void judge(long nowNanos) {
-        Optional<Partitioner> explanation = keys.explanation();
+        Optional<MisplacedKeys.Placement> explanation = keys.placement();
         if (explanation.isPresent() || keys.count() >= MAX_UNEXPLAINED_KEYS) {
-            keys = new MisplacedKeys(partitions);
+            keys = newKeys();
         }
         if (explanation.isPresent()
                 || (misplaced >= MIN_MISPLACED && misplaced > (placed + misplaced) * MAX_STRAY_SHARE)) {
@@ -91,7 +106,14 @@ public final class PlacementWatch {
         if (!isTroubled) {
             return Optional.empty();
         }
-        String cause = culprit.map(hash -> "a producer partitions them by " + hash.name())
+        if (culprit.isPresent() && culprit.get().partitions() < history.partitions()) {
+            return Optional.of(InputProblem.INPUT_MISPLACED.of(
+                    stage.input(),
+                    "rejects records of topic %s, since a producer spreads them over %d partitions, a number that the job has not seen the topic have. Restart that producer, and send the dead letters again"
+                            .formatted(stage.input(), culprit.get().partitions())));
+        }
+        String cause = culprit.map(way ->
+                        "a producer partitions them by " + way.partitioner().name())
                 .orElse("over a third of them are in the wrong partition");
         String text =
                 ("rejects records of topic %1$s, since %2$s, and stage %3$s expects %4$s. Have the producers use %4$s and send"

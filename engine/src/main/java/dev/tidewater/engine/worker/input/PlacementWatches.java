@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.List;
@@ -16,8 +17,11 @@ public final class PlacementWatches {
         this.loop = loop;
     }
 
-    PlacementWatch of(Stage<?, ?> stage, int partitions) {
-        return byStage.computeIfAbsent(stage.name(), _ -> new PlacementWatch(stage, partitions, loop.nanos()));
+    PlacementWatch of(Stage<?, ?> stage, PartitionHistory history) {
+        PlacementWatch watch =
+                byStage.computeIfAbsent(stage.name(), _ -> new PlacementWatch(stage, history, loop.nanos()));
+        watch.follow(history);
+        return watch;
     }
 
     public void tick() {
