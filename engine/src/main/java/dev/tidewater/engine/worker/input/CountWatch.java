@@ -49,7 +49,9 @@ final class CountWatch {
      */
     void onCount(int partitions, long askedNanos, long blindNanos) {
         if (partitions > latest) {
-            boolean wasWatched = seenNanos.isPresent() && seenNanos.getAsLong() >= wokeNanos && loop.nanos() - seenNanos.getAsLong() < blindNanos;
+            boolean wasWatched = seenNanos.isPresent()
+                    && seenNanos.getAsLong() >= wokeNanos
+                    && loop.nanos() - seenNanos.getAsLong() < blindNanos;
             sightings.add(new GrowthSighting(partitions, wasWatched));
             latest = partitions;
             if (canFollow()) {

@@ -145,7 +145,7 @@ public final class InputFetcher {
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastWatchNanos = ports.loop().nanos();
-this.lastTickNanos = lastWatchNanos;
+        this.lastTickNanos = lastWatchNanos;
     }
 
     /** Gives the topics between stages rounds of their own, whenever this is less than the time between the others. */

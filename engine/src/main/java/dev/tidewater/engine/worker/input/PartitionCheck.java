@@ -155,8 +155,8 @@ public final class PartitionCheck {
     }
 
     void onPause() {
- counts.onPause();
- }
+        counts.onPause();
+    }
 
     private long lookNanos() {
         return Math.max(LOOK_NANOS, LOOK_NANOS_PER_PARTITION * input.topicPartitions());

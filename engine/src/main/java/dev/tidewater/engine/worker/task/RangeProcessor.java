@@ -79,6 +79,7 @@ public final class RangeProcessor {
     private final LoadMeter load;
     private final Blockage blockage;
     private final PartitionParts parts;
+    private final OutputSchemas outputSchemas;
     private final ChangedCells changes;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
@@ -134,6 +135,7 @@ public final class RangeProcessor {
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.parts = new PartitionParts(workshop);
+        this.outputSchemas = new OutputSchemas(call.stage());
         this.blockage = new Blockage(workshop.facilities(), start);
         workshop.skips().onInherited(start.skippedTimers());
     }
@@ -153,7 +155,7 @@ public final class RangeProcessor {
 
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
-        if (home.isBlocked() || awaitsTables()) {
+        if (outputSchemas.areAwaited() || home.isBlocked() || awaitsTables()) {
             return false;
         }
         input.beginTurn();
@@ -371,6 +373,7 @@ public final class RangeProcessor {
                 state.lineage().bytes(),
                 state.bytesLeft(),
                 blockage.problem()
+                        .or(outputSchemas::problem)
                         .or(input::problem)
                         .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
                         .or(() -> looping.map(LoopingCall::problem))
@@ -388,7 +391,7 @@ public final class RangeProcessor {
     }
 
     public Optional<Wait> waitsFor() {
-        if (blockage.isBlocked()) {
+        if (blockage.isBlocked() || outputSchemas.problem().isPresent()) {
             return Optional.of(Wait.CALL);
         }
         if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
@@ -548,11 +551,12 @@ public final class RangeProcessor {
 
     private boolean onUnknownSchema(UnknownSchemaException unknown, Records records, int index) {
         Verdicts verdicts = parts.verdictsOn(input.headBatch().partition());
-        if (verdicts.rejectsUnknown(records, index)) {
+        if (!unknown.isPending() && verdicts.rejectsUnknown(records, index)) {
             return reject(records, index, Verdicts.REASON);
         }
         window.onBlocked();
-        blockage.block(siteOfHead(), verdicts.unknownSchema(unknown, records, index), null);
+        // With no problem, it is tried again at the next tick.
+        verdicts.problemOf(unknown, records, index).ifPresent(problem -> blockage.block(siteOfHead(), problem, null));
         return false;
     }
 
