@@ -22,7 +22,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What a failover asks of the outputs](decisions/failover-cost.md)
 
 ## State
-- [State in memory](decisions/state-in-memory.md) and [flat keys](decisions/flat-keys.md)
+- [State in memory](decisions/state-in-memory.md) and [flat keys](decisions/flat-keys.md); [filters of map entries](decisions/entry-filters.md)
 - [Run files](decisions/run-files.md), and [runs or RocksDB](decisions/runs-or-rocksdb.md)
 - [Calls that wait](decisions/calls-that-wait.md), and [reading ahead](decisions/working-set.md). They replace [rehearsed calls](decisions/misses.md) and [read-ahead in the job](decisions/quarter-hour.md)
 - [Deleting a range of entries](decisions/range-deletions.md)
@@ -46,6 +46,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Examples for hand-written codecs](decisions/codec-examples.md)
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
+- [A job follows its input to more partitions, and its keys stay where they are](decisions/growing-inputs.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
 - [A broadcast table is confirmed after each read of the input](decisions/broadcast-tables.md)

@@ -43,7 +43,7 @@ class BundledSavepointsTest {
     private static final String FIRST_RELEASE = "938f2d33";
     private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be");
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
-    private static final List<String> UNRELEASED_JOBS = List.of("billing");
+    private static final List<String> UNRELEASED_JOBS = List.of("billing", "orders");
     private static final int PARTITIONS = 2;
 
     static Stream<Arguments> savepoints() {

@@ -16,6 +16,9 @@ public enum Feature {
     /** A table loads the rows that lie on partitions which their keys had before the topic grew. */
     GROWN_TABLES(1),
 
+    /** A range reads several partitions after its input has grown. An older build would forget how far it has come in them. */
+    GROWING_INPUTS(1),
+
     /** A new job gives every row that a table has by then its own time, and holds the table's watermark back meanwhile. */
     VERSION_LOADS(1),
 
@@ -45,6 +48,9 @@ public enum Feature {
 
     /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
     SCATTERED_NAMES(1),
+
+    /** A segment of an SST file has a filter of its map entries. */
+    ENTRY_FILTERS(1),
 
     /** A commit or a record of the control log that is too large for its topic is written in parts. */
     RECORDS_IN_PARTS(1),

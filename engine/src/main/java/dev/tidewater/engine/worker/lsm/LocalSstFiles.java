@@ -174,7 +174,7 @@ public final class LocalSstFiles {
 
     /** Whether the disk may have some part of a run, from this term or an earlier one. */
     public boolean mayHave(String name) {
-        return leftovers.contains(name) || disk.hasWritten(name);
+        return leftovers.contains(name) || files.isUnchecked(name) || disk.hasWritten(name);
     }
 
     /** Writes a piece of a run that is being copied here. It blocks. */
@@ -230,6 +230,7 @@ public final class LocalSstFiles {
 
     SstDraft draft(
             String owner, Collection<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        files.filterEntries(features.has(Feature.ENTRY_FILTERS));
         long first = nextNumber;
         unsettled.add(first);
         List<SstDraft.File> drafts = new ArrayList<>();
