@@ -21,6 +21,7 @@ import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.membership.TermCloser;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.controller.remedies.FeatureLevelRaiser;
+import dev.tidewater.engine.controller.remedies.GrowthFollower;
 import dev.tidewater.engine.controller.remedies.HungCalls;
 import dev.tidewater.engine.controller.remedies.JournalReplacer;
 import dev.tidewater.engine.controller.remedies.LostTails;
@@ -36,6 +37,7 @@ import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.controller.storage.Fallbacks;
 import dev.tidewater.engine.controller.storage.JournalWatch;
 import dev.tidewater.engine.controller.storage.Markers;
+import dev.tidewater.engine.controller.storage.ReportedFloors;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.storage.StoreAudit;
 import dev.tidewater.engine.keyspace.Term;
@@ -80,6 +82,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final HungCalls hungCalls;
     private final Planning planning;
     private final StoreAudit audit;
+    private final ReportedFloors floors = new ReportedFloors();
     private final ControlCopies copies;
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
@@ -113,7 +116,7 @@ final class Leader implements RpcEndpoint.Handler {
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.copies = new ControlCopies(context);
-        GarbageCollector collector = new GarbageCollector(context, roster, audit, savepoints, copies);
+        GarbageCollector collector = new GarbageCollector(context, roster, audit, savepoints, copies, floors);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, roster);
@@ -141,6 +144,7 @@ final class Leader implements RpcEndpoint.Handler {
                 repeats,
                 journalReplacer,
                 new SchemaRejecter(context, roster, copies),
+                new GrowthFollower(context, roster, planning, scaling.followGrowth()),
                 levels);
         TableWaits tableWaits = new TableWaits(context, roster);
         this.progressRelay = new ProgressRelay(context);
@@ -301,6 +305,7 @@ final class Leader implements RpcEndpoint.Handler {
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);
+            floors.onReport(term, report.settledFloors());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
             detector.onReport(member.get(), report);
@@ -419,7 +424,8 @@ final class Leader implements RpcEndpoint.Handler {
         List<Checkpoint> closings = tenure.predecessors().stream()
                 .flatMap(epoch -> state.tenure(epoch).closing().stream())
                 .toList();
-        if (closings.size() == tenure.predecessors().size()) {
+        if (closings.size() == tenure.predecessors().size()
+                && !state.layout().historyOf(tenure.epoch(), tenure.range()).awaitsStarts()) {
             context.ports().witness().saw(CoverageMark.EPOCH_NEVER_BEGUN);
             close(state.layout().startOf(tenure.epoch(), tenure.range(), closings));
         }

@@ -19,6 +19,7 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
@@ -164,7 +165,7 @@ class ParkedCallTest {
         int[] zero = {0};
         int[] keyLength = {key.bytes().length};
         Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
-        return call.run(key, one, 0, Watermark.NONE, false);
+        return call.run(key, 0, one, 0, Watermark.NONE, false);
     }
 
     private static JobCall<?, ?> callOf(Function<Runnable, Coroutine> coroutines, Consumer<Context> function) {
@@ -176,6 +177,7 @@ class ParkedCallTest {
                 layout,
                 () -> 0,
                 new Joins(job, layout, new ProgressClock(() -> 0, () -> 0)),
+                BroadcastCopies.NONE,
                 _ -> 1 << 20,
                 new StateAccess.Shared(),
                 coroutines);

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
@@ -21,6 +22,7 @@ import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.ArrayDeque;
@@ -51,6 +53,7 @@ public final class Stages {
     private final VersionLoads versionLoads;
     private final JobClock clock;
     private final Joins joins;
+    private final BroadcastCopies broadcasts;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
     /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
@@ -63,11 +66,13 @@ public final class Stages {
             JobTopology layout,
             Loop loop,
             JobClock clock,
+            BroadcastCopies broadcasts,
             IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         this.versionLoads = new VersionLoads(layout);
         this.clock = clock;
+        this.broadcasts = broadcasts;
         List<String> names = job.stages().stream().map(Stage::name).toList();
         if (!names.equals(layout.inputs().stream().map(JobTopology.Input::stage).toList())) {
             throw new IllegalStateException("this worker's job has the stages " + names
@@ -77,10 +82,12 @@ public final class Stages {
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, Coroutine::plain));
+            calls.add(new JobCall<>(
+                    job, stage, layout, clock, joins, broadcasts, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(
+                            job, stage, layout, clock, joins, broadcasts, maxRecordBytes, shared, loop::coroutine)));
         }
     }
 
@@ -89,7 +96,7 @@ public final class Stages {
         Pool pool = pools.get(layout.stageOf(partition));
         JobCall<?, ?> call =
                 pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
-        call.serve(partition, ofRange);
+        call.serve(ofRange);
         call.loadUntil(versionLoads.endOf(partition));
         return call;
     }
@@ -127,6 +134,10 @@ public final class Stages {
         return clock;
     }
 
+    public BroadcastCopies broadcasts() {
+        return broadcasts;
+    }
+
     public Joins joins() {
         return joins;
     }
@@ -159,6 +170,7 @@ public final class Stages {
     /** Empty for a stage that reads a Kafka topic without event time. */
     public Optional<WatermarkRule> newWatermarkRule(
             int partition,
+            PartitionHistory history,
             LongSupplier commits,
             UnaryOperator<BoundedLateness.Timestamps> guard,
             UsedTimes used,
@@ -166,7 +178,7 @@ public final class Stages {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
             return Optional.ofNullable(stage.eventTime())
-                    .map(time -> boundedLateness(stage, time, partition, commits, guard, used));
+                    .map(time -> boundedLateness(stage, time, partition, history, commits, guard, used));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
     }
@@ -181,14 +193,14 @@ public final class Stages {
             Stage<?, ?> stage,
             EventTime<?> time,
             int partition,
+            PartitionHistory history,
             LongSupplier commits,
             UnaryOperator<BoundedLateness.Timestamps> guard,
             UsedTimes used) {
         int index = layout.locate(partition).index();
-        int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
-        RecordTimes<?, ?> times = new RecordTimes<>(stage, index, partitions);
+        RecordTimes<?, ?> times = new RecordTimes<>(stage, index, history);
         return new BoundedLateness(
                 time,
                 guard.apply(times),
