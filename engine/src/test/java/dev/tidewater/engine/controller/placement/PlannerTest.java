@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +49,21 @@ class PlannerTest {
         fleet.workers.set(2, spare);
         fleet.adopt(Planner.rehome(fleet.holdings(), fleet.workers));
         assertThat(fleet.changed()).hasSize(8).extracting(Placement::owner).containsOnly(spare);
+    }
+
+    @Test
+    void aWorkerThatIsBackGetsTheKeysOnItsDiskAndNoOthersHoweverUnevenTheLoad() {
+        Slice front = new Slice(0, END / 2);
+        Holding partlyAtHome = new Holding(
+                Range.whole(2), Optional.of(B), List.of(), List.of(), 1000, List.of(new Holding.Copy(front, C)));
+        List<Holding> holdings = List.of(evenlyLoaded(0, A, 90_000), evenlyLoaded(1, A, 90_000), partlyAtHome);
+
+        assertThat(Planner.sendHome(holdings, List.of(A, B, C), Set.of(C)))
+                .containsExactly(
+                        new Placement(Range.whole(0), A),
+                        new Placement(Range.whole(1), A),
+                        new Placement(new Range(2, front), C),
+                        new Placement(new Range(2, new Slice(END / 2, END)), B));
     }
 
     @Test
