@@ -2,6 +2,8 @@ package dev.tidewater.engine.controller;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.graph.GraphOfferer;
+import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.log.ControlLogWriter;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -62,6 +64,8 @@ public final class Controller {
     private final StandbyRoster roster;
     private Consumer<Boolean> onVetted = _ -> {};
     private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
+    private Orders orders = Orders.NONE;
+    private GraphOfferer offerer;
     private @Nullable Leader leader;
 
     /** Why it does not serve the job, as a predicate of a sentence. */
@@ -87,6 +91,7 @@ public final class Controller {
         this.job = job.requireWhole();
         this.ownCode = new OwnCode(job, topics, levels.supported());
         this.scaling = scaling;
+        this.offerer = new GraphOfferer(ports, topics, job, orders);
         this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
         this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
         this.unreached = new UnreachedPartitions(ports, settings);
@@ -134,6 +139,16 @@ public final class Controller {
     /** Must be called in the turn of the loop that started it. */
     public Controller takingSavepoints(Optional<SavepointSchedule> schedule) {
         savepointSchedule = schedule;
+        return this;
+    }
+
+    /** Must be called in the turn of the loop that started it. */
+    public Controller following(Orders given) {
+        orders = given;
+        offerer = new GraphOfferer(ports, topics, job, given);
+        if (given.graphVersion() > 1) {
+            offerer.start(settings, exchange, controllers);
+        }
         return this;
     }
 
@@ -189,9 +204,17 @@ public final class Controller {
 
                     @Override
                     public Optional<String> obstacleIn(ControlState state) {
-                        Optional<String> unfitness = ownCode.obstacleIn(state);
+                        offerer.follow(state);
+                        Optional<String> unfitness = offerer.isAwaitedIn(state)
+                                ? ownCode.obstacleToLevelIn(state)
+                                : ownCode.obstacleIn(state);
                         onVetted.accept(unfitness.isEmpty());
                         return unfitness;
+                    }
+
+                    @Override
+                    public boolean isAwaitedIn(ControlState state) {
+                        return offerer.isAwaitedIn(state);
                     }
 
                     @Override
@@ -213,6 +236,10 @@ public final class Controller {
     }
 
     private void waitBecause(String why) {
+        if (offerer.isOffering()) {
+            waiting = Client.NOT_LEADING + ", and waits for the job to change to its graph";
+            return;
+        }
         if (why.startsWith(Client.REFUSES) && !waiting.endsWith(why)) {
             LOG.error("This controller {}", why);
         }
@@ -240,6 +267,7 @@ public final class Controller {
     }
 
     private void begin(LeaderContext context, JobId id, long generation) {
+        offerer.takeOver(context);
         EarlierJobs.ruleOut(context, site, origin.map(Origin::savepoint), this::waitBecause, () -> {
             waitBecause("is waiting for Kafka to describe the job's topics"
                     + (origin.isEmpty()
@@ -249,6 +277,7 @@ public final class Controller {
                     context,
                     site,
                     origin,
+                    orders,
                     levels.wanted(),
                     this::waitBecause,
                     () -> Restoration.claim(

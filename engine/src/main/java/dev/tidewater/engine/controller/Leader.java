@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller;
 
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.graph.GraphDrainer;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlLogWriter;
 import dev.tidewater.engine.controller.log.ControlState;
@@ -46,6 +47,7 @@ import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.Parts;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -57,6 +59,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +93,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final SavepointTaker savepoints;
     private final Remedies remedies;
     private final ProgressRelay progressRelay;
+    private final GraphDrainer drainer;
     private final FeatureLevelRaiser levels;
     private final Parts parts = new Parts();
 
@@ -144,15 +148,17 @@ final class Leader implements RpcEndpoint.Handler {
                 levels);
         TableWaits tableWaits = new TableWaits(context, roster);
         this.progressRelay = new ProgressRelay(context);
+        this.drainer = new GraphDrainer(context, roster, admissions.lobby());
         this.overview = new StatusBuilder(
                 context, roster, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
         this.replies = new DurableReplies(context, overview);
 
         // A problem that explains others is listed before them.
         parts.reporting(savepoints::problems);
+        parts.onTick(drainer::tick).reporting(drainer::problems);
         parts.reporting(planning::problems);
         parts.onStart(() -> markers.start(site));
-        parts.onTick(assignments::tick);
+        parts.onStart(assignments::start).onTick(assignments::tick);
         parts.onStart(detector::start).onTick(detector::tick);
         parts.onStart(challenges::start).onTick(challenges::tick);
         parts.onStart(journal::start).reporting(journalReplacer::problems);
@@ -225,6 +231,7 @@ final class Leader implements RpcEndpoint.Handler {
                 admissions.consider(join).ifPresent(assignments::resend);
             }
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
+            case Message.GraphOffer offer -> drainer.onOffer(offer);
             case Message.Stuck report -> stuck.onReport(report);
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
             case Message.Died report -> hungCalls.onDied(report);
@@ -285,6 +292,8 @@ final class Leader implements RpcEndpoint.Handler {
         if (member.isEmpty()) {
             // A term that this leader has never heard of is an earlier job's or a later leader's.
             evict(heartbeat.address(), heartbeat.nonce());
+        } else if (state.isOfFormerGraph(term) && namesDroppedRanges(heartbeat.report())) {
+            assignments.resend(term);
         } else if (heartbeat.version() <= state.version() && roster.accept(member.get(), heartbeat)) {
             Report report = heartbeat.report();
             for (Checkpoint checkpoint : report.restatement().checkpoints()) {
@@ -305,6 +314,14 @@ final class Leader implements RpcEndpoint.Handler {
             assignments.acknowledge(member.get(), heartbeat.version());
             detector.onReport(member.get(), report);
         }
+    }
+
+    /** Nothing here knows those any more. The worker forgets them too with its next assignment. */
+    private boolean namesDroppedRanges(Report report) {
+        return Stream.concat(
+                        report.ranges().stream().map(RangeStatus::range),
+                        report.restatement().checkpoints().stream().map(Checkpoint::range))
+                .anyMatch(range -> !state.layout().ids().has(range.partition()));
     }
 
     /** The worker exits when it is evicted, and by then what it has reported must be durable. */

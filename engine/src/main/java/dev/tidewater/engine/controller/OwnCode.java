@@ -37,7 +37,11 @@ final class OwnCode {
         if (!state.isCreated()) {
             return Optional.empty();
         }
-        return levels.obstacleAt(state.requiredLevel()).or(() -> obstacleToJobIn(state));
+        return obstacleToLevelIn(state).or(() -> obstacleToJobIn(state));
+    }
+
+    Optional<String> obstacleToLevelIn(ControlState state) {
+        return levels.obstacleAt(state.requiredLevel());
     }
 
     private Optional<String> obstacleToJobIn(ControlState state) {
@@ -51,7 +55,8 @@ final class OwnCode {
                         + ". Start it with the job's jars and parameters"
                         + (state.provenance().latestBuild().isEmpty()
                                 ? ". The job has never run, so if it was created with the wrong code, give all nodes a new --name instead"
-                                : ""));
+                                : ". If the job is to have this graph, give this controller and new workers --graph-version "
+                                        + (state.layout().graphVersion() + 1)));
     }
 
     private Optional<String> differenceFrom(JobTopology layout) {

@@ -4,13 +4,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The table of a job's partition ids. An id stands for one Kafka partition of one stage's input, and a {@link Range}'s partition
  * is such an id. Ids are in checkpoints and in the topics between stages, so an id keeps its meaning for as long as the job runs.
  *
  * <p>A new job numbers its stages' partitions one after another. A partition that is appended later takes the next free id, whatever
- * its stage. So the ids are always those from 0 to the count, but a stage's ids need not be consecutive:
+ * its stage. A stage that an upgrade adds takes the next free ids too, and those of a stage that it drops are never used again. So a stage's
+ * ids need not be consecutive, and there may be gaps:
  *
  * <pre>
  * id         0  1  2  3  4 | 5  6
@@ -31,9 +34,22 @@ public final class PartitionIds {
      * @param appendedIds for each stage, the ids of the partitions that it has gained since the job was created
      */
     public PartitionIds(List<Integer> counts, List<List<Integer>> appendedIds) {
+        this(counts, appendedIds, Collections.nCopies(counts.size(), Optional.empty()), 0);
+    }
+
+    /**
+     * @param firstIds for each stage, its first id, unless that follows the ids that the stage before it began with
+     * @param droppedIds how many belong to no stage any more
+     */
+    public PartitionIds(
+            List<Integer> counts, List<List<Integer>> appendedIds, List<Optional<Integer>> firstIds, int droppedIds) {
+        if (droppedIds < 0 || droppedIds > MAX_PARTITIONS) {
+            throw new IllegalArgumentException("a job cannot have dropped " + droppedIds + " partitions");
+        }
         int first = 0;
-        int total = 0;
+        int total = droppedIds;
         for (int stage = 0; stage < counts.size(); stage++) {
+            first = firstIds.get(stage).orElse(first);
             StageIds ids = new StageIds(first, counts.get(stage), appendedIds.get(stage));
             if (ids.partitions() < ids.appendedIds().size() || ids.partitions() > MAX_PARTITIONS - total) {
                 throw new IllegalArgumentException(
@@ -71,9 +87,19 @@ public final class PartitionIds {
         }
     }
 
-    /** Of all stages together. It is also the next free id. */
+    /** How many ids have ever been given out, which is also the next free one. */
     public int count() {
         return stageById.length;
+    }
+
+    /** Whether an id stands for a partition of one of the present stages. */
+    public boolean has(int id) {
+        return id >= 0 && id < count() && stageById[id] >= 0;
+    }
+
+    /** Those of the present stages, ascending. */
+    public IntStream all() {
+        return IntStream.range(0, count()).filter(this::has);
     }
 
     public List<StageIds> stages() {
@@ -105,7 +131,7 @@ public final class PartitionIds {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof PartitionIds ids && stages.equals(ids.stages);
+        return other instanceof PartitionIds ids && stages.equals(ids.stages) && count() == ids.count();
     }
 
     @Override

@@ -62,7 +62,9 @@ public enum Feature {
     DEMAND(1),
 
     /** A worker with no ranges says which files its earlier terms have left on its disk. */
-    LEFTOVER_FILES(1);
+    LEFTOVER_FILES(1),
+    /** An upgrade adds and drops stages. The table of partition ids then has gaps, and terms of two graphs are open at once. */
+    GRAPH_CHANGES(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

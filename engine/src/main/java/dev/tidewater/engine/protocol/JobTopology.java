@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * What is fixed when a job is created. A partition here is an id, as in {@link PartitionIds}.
+ * What is fixed when a job is created, or when an upgrade changes its graph. A partition here is an id, as in {@link PartitionIds}.
  *
  * @param instance starts the name of each of its runs
  * @param inputs one for each stage
@@ -35,7 +35,27 @@ public record JobTopology(
         @Field(value = 33, optional = true) int producerTag,
         @Field(value = 4, optional = true) int featureLevel,
         @Field(value = 240, optional = true) long createdMillis,
+        @Field(420) Optional<Graph> graph,
         @Derived PartitionIds ids) {
+
+    /**
+     * What a job has once its graph has changed, or if it was created with a version.
+     *
+     * @param droppedIds how many partition ids went with stages that it no longer has
+     */
+    public record Graph(@Field(1) int version, @Field(2) int droppedIds) {}
+
+    public JobTopology(
+            String instance,
+            List<Input> inputs,
+            List<Topic> outputs,
+            int producerTag,
+            int featureLevel,
+            long createdMillis,
+            Optional<Graph> graph) {
+        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, idsOf(inputs, graph));
+    }
+
     public JobTopology(
             String instance,
             List<Input> inputs,
@@ -43,7 +63,7 @@ public record JobTopology(
             int producerTag,
             int featureLevel,
             long createdMillis) {
-        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, idsOf(inputs));
+        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, Optional.empty());
     }
 
     public JobTopology(String instance, List<Input> inputs, List<Topic> outputs) {
@@ -83,6 +103,7 @@ public record JobTopology(
      *
      * @param timers whether its ranges are cut only between grains, so that it can have timers
      * @param appendedIds those of the partitions that it has gained since the job was created
+     * @param firstId that of its first partition, once the job's graph has changed
      */
     public record Input(
             @Field(1) String stage,
@@ -90,7 +111,18 @@ public record JobTopology(
             @Field(3) int partitions,
             @Field(4) boolean timers,
             @Field(5) InputState state,
-            @Field(210) List<Integer> appendedIds) {
+            @Field(210) List<Integer> appendedIds,
+            @Field(420) Optional<Integer> firstId) {
+
+        public Input(
+                String stage,
+                String topic,
+                int partitions,
+                boolean timers,
+                InputState state,
+                List<Integer> appendedIds) {
+            this(stage, topic, partitions, timers, state, appendedIds, Optional.empty());
+        }
         /** Of a new job. */
         public Input(String stage, String topic, int partitions, boolean timers, InputState state) {
             this(stage, topic, partitions, timers, state, List.of());
@@ -102,14 +134,21 @@ public record JobTopology(
         }
 
         public Input with(InputState newState) {
-            return new Input(stage, topic, partitions, timers, newState, appendedIds);
+            return new Input(stage, topic, partitions, timers, newState, appendedIds, firstId);
+        }
+
+        /** As a stage of a changed graph. */
+        public Input placedAt(int id, boolean hasTimers) {
+            return new Input(stage, topic, partitions, hasTimers, state, appendedIds, Optional.of(id));
         }
     }
 
-    private static PartitionIds idsOf(List<Input> inputs) {
+    private static PartitionIds idsOf(List<Input> inputs, Optional<Graph> graph) {
         return new PartitionIds(
                 inputs.stream().map(Input::partitions).toList(),
-                inputs.stream().map(Input::appendedIds).toList());
+                inputs.stream().map(Input::appendedIds).toList(),
+                inputs.stream().map(Input::firstId).toList(),
+                graph.map(Graph::droppedIds).orElse(0));
     }
 
     /** The stage that a read goes to: the first that has a view. */
@@ -136,7 +175,8 @@ public record JobTopology(
                 Stream.concat(outputs.stream(), Stream.of(output)).toList(),
                 producerTag,
                 featureLevel,
-                createdMillis);
+                createdMillis,
+                graph);
     }
 
     public JobTopology withChanged(Topic output) {
@@ -148,11 +188,12 @@ public record JobTopology(
                         .toList(),
                 producerTag,
                 featureLevel,
-                createdMillis);
+                createdMillis,
+                graph);
     }
 
     public JobTopology atFeatureLevel(int level) {
-        return new JobTopology(instance, inputs, outputs, producerTag, level, createdMillis);
+        return new JobTopology(instance, inputs, outputs, producerTag, level, createdMillis, graph);
     }
 
     /** Whether every node of the job understands a feature, so that this one may use it. Once true, it stays true. */
@@ -172,7 +213,8 @@ public record JobTopology(
     public JobTopology with(int stage, InputState state) {
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, inputs.get(stage).with(state));
-        return new JobTopology(instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis);
+        return new JobTopology(
+                instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis, graph);
     }
 
     /** The id that the job publishes under, given one that Kafka has allotted. */
@@ -195,7 +237,17 @@ public record JobTopology(
 
     /** Of all stages together. */
     public int inputPartitions() {
-        return ids.count();
+        return ids.count() - graph.map(Graph::droppedIds).orElse(0);
+    }
+
+    /** A job's first graph has version 1, unless it was given another. */
+    public int graphVersion() {
+        return graph.map(Graph::version).orElse(1);
+    }
+
+    /** The number of the stage that has this name, or -1. */
+    public int numberOf(String stage) {
+        return inputs.stream().map(Input::stage).toList().indexOf(stage);
     }
 
     /** The id of the partition that has this number in the stage's topic. */

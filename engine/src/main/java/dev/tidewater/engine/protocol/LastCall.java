@@ -26,7 +26,7 @@ public record LastCall(
         @Field(value = 63, optional = true) boolean exhausted) {
     /** Empty if it was another job's. */
     public Optional<CallSite> siteIn(JobTopology layout) {
-        if (instanceHash != layout.instance().hashCode() || partition < 0 || partition >= layout.inputPartitions()) {
+        if (instanceHash != layout.instance().hashCode() || !layout.ids().has(partition)) {
             return Optional.empty();
         }
         String stage = layout.inputs().get(layout.stageOf(partition)).stage();

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.CodecExample;
@@ -270,6 +271,23 @@ public sealed interface Message {
             @Field(1) Address controller,
             @Field(115) List<HeldRecord> heldRecords,
             @Field(340) Optional<Long> idleUntilWatermark)
+            implements Notice {}
+
+    /**
+     * Controller to every controller, while its code is a later graph than the job's.
+     *
+     * @param nonce stands for what it has prepared
+     * @param change what it would do to the job, in words
+     * @param hindrance why it is not ready to take over, if it is not
+     */
+    @Case(420)
+    record GraphOffer(
+            @Field(1) long nonce,
+            @Field(2) int version,
+            @Field(3) String build,
+            @Field(4) String change,
+            @Field(5) Optional<Problem> hindrance,
+            @Field(6) Optional<JobId> sender)
             implements Notice {}
 
     /** Controller to worker: its term is over. */

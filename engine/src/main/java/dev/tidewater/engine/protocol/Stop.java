@@ -6,8 +6,9 @@ import dev.tidewater.engine.wire.Field;
 import java.util.List;
 
 /**
- * How far a job has been stopped for a savepoint. It is in the control log and in every assignment, so it binds every later owner.
+ * How far a job has been stopped, for a savepoint or for a change of its graph. It is in the control log and in every assignment, so it binds every later owner.
  *
+ * @param savepoint a change of the graph makes up an id, which tells one attempt from another
  * @param stages how many stages, from the first on, process nothing and send no marks
  * @param isFinal whether the savepoint may have a manifest, so that another job may have taken over
  * @param outputs where each ended when the stop became final. It is logged so that every leader writes the same manifest

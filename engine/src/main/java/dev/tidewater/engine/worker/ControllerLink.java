@@ -7,7 +7,9 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.worker.migration.TermContext;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -18,8 +20,11 @@ final class ControllerLink {
 
     private final TermContext facilities;
     private final Loop loop;
-    private final List<Address> controllers;
+
     private final Supplier<Report> report;
+    /** Those that it was started with, and any other that has given it an assignment. */
+    private final Set<Address> controllers;
+
     private List<Address> leader = List.of();
     private long heardNanos;
     private long unansweredBeats;
@@ -30,7 +35,7 @@ final class ControllerLink {
     ControllerLink(TermContext facilities, List<Address> controllers, Supplier<Report> report) {
         this.facilities = facilities;
         this.loop = facilities.ports().loop();
-        this.controllers = controllers;
+        this.controllers = new LinkedHashSet<>(controllers);
         this.report = report;
     }
 
@@ -45,6 +50,7 @@ final class ControllerLink {
         boolean isNews = assignment.admission().equals(facilities.admission()) && assignment.version() > version;
         if (isNews) {
             version = assignment.version();
+            controllers.add(assignment.controller());
             heardFrom(assignment.controller());
         }
         return isNews;

@@ -294,6 +294,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                     Message.Busy _,
                     Message.TimedOut _,
                     Message.Trial _,
+                    Message.GraphOffer _,
                     Message.Unfit _ -> {}
         }
     }

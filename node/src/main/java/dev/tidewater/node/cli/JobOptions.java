@@ -4,6 +4,7 @@ import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.JobChoice;
+import dev.tidewater.node.setup.StageOptions;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,13 @@ final class JobOptions {
 
     static final String SAME_FIELDS =
             "Says that this code has all the stored fields of a state, where that cannot be compared.";
+
+    static final String DROP =
+            "Accepts that a new graph lacks this stage and all its state, or its timers, as STAGE:timers.";
+
+    static final String START =
+            "Where an input that is new to the job starts: earliest, latest, a time such as 2027-01-08T06:00Z, group:NAME or offsets:FILE."
+                    + " Without TOPIC, it goes for all but tables. Default: earliest.";
 
     @Mixin
     private CodeOptions code;
@@ -126,6 +134,25 @@ final class JobOptions {
                     "A new job loads this table, which has gained partitions, even if deleted rows may come back.")
     private List<String> topicsWithOldRows = List.of();
 
+    @Option(names = "--start", paramLabel = "[TOPIC=]WHERE", description = START)
+    private List<String> starts = List.of();
+
+    // Lets this code's stages replace the job's. Off by default, since a node with the wrong jar would otherwise change
+    // the
+    // job. Turn it on for the controller and the workers of such an upgrade. See
+    // journal/decisions/changing-the-graph.md.
+    @Option(
+            names = "--graph-version",
+            paramLabel = "N",
+            description =
+                    "If this code has other stages than the job, and N is above the job's version, the job changes to them.")
+    private int graphVersion;
+
+    // Admits a graph that lacks a stage. Off by default, since its state is lost for good, and a rename looks the same.
+    // Turn it on when you mean to drop it. See journal/decisions/changing-the-graph.md.
+    @Option(names = "--drop", paramLabel = "STAGE", description = DROP)
+    private List<String> drops = List.of();
+
     static SavepointId savepointId(String text) {
         try {
             return new SavepointId(text);
@@ -135,6 +162,9 @@ final class JobOptions {
     }
 
     JobChoice toChoice() {
+        if (graphVersion < 0) {
+            throw new ProblemException("--graph-version must be at least 1, not " + graphVersion);
+        }
         requireSavepointIf(freshInput, "--fresh-input");
         requireSavepointIf(sameInput, "--same-input");
         requireSavepointIf(skipLostInput, "--skip-lost-input");
@@ -154,7 +184,8 @@ final class JobOptions {
                         recoveredJob,
                         Optional.of(untried),
                         Optional.of(sameFields),
-                        Optional.of(topicsWithOldRows).filter(topics -> !topics.isEmpty())));
+                        Optional.of(topicsWithOldRows).filter(topics -> !topics.isEmpty()),
+                        StageOptions.of(graphVersion, drops, starts).ifAny()));
     }
 
     private void requireSavepointIf(boolean given, String option) {

@@ -34,9 +34,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         synopsisSubcommandLabel = "ACTION",
-        subcommands = ImportCommand.class,
+        subcommands = {ImportCommand.class, TranslateCommand.class},
         description = {
-            "Takes, lists, verifies, copies, deletes, exports and imports savepoints, and copies what one has not read.",
+            "Takes, lists, verifies, copies, deletes, exports, imports and translates savepoints, and copies what one has not read.",
             "'tidewater up --from-savepoint' starts a job from one."
         })
 final class SavepointCommand {

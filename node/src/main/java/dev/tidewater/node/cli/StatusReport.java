@@ -36,6 +36,10 @@ final class StatusReport {
                         Words.count(status.spares().size(), "spare"),
                         Words.count(status.partitions(), "partition")));
         problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
+        status.problems().stream()
+                .filter(note -> !problems.contains(note))
+                .limit(MOST_PROBLEMS)
+                .forEach(note -> text.append("  - " + note + "\n"));
         if (problems.size() > MOST_PROBLEMS) {
             text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MOST_PROBLEMS));
         }

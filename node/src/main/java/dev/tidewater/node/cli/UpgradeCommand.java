@@ -1,9 +1,12 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.document.Done;
+import dev.tidewater.node.document.UpgradePreview;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.JobChoice;
+import dev.tidewater.node.setup.StageOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -16,7 +19,8 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {
             "Gives a local cluster's job new code or parameters, without stopping it.",
-            "Workers are replaced one after another. Code that cannot read the state is refused, and nothing changes."
+            "Workers are replaced one after another. If the stages change, they are replaced together, and the job pauses briefly.",
+            "Code that cannot read the state is refused, and nothing changes."
         })
 final class UpgradeCommand implements Runnable {
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
@@ -24,6 +28,19 @@ final class UpgradeCommand implements Runnable {
 
     @Mixin
     private CodeOptions code;
+
+    // Shows what an upgrade would do. Off by default, since the command is there to do it. Turn it on before one that
+    // changes the stages. See journal/decisions/changing-the-graph.md.
+    @Option(names = "--dry-run", description = "Shows what is kept, new and dropped, and changes nothing.")
+    private boolean dryRun;
+
+    // Off by default. The same option in JobOptions says what it gains, why it is off and when to turn it on. See
+    // journal/decisions/changing-the-graph.md.
+    @Option(names = "--drop", paramLabel = "STAGE", description = JobOptions.DROP)
+    private List<String> drops = List.of();
+
+    @Option(names = "--start", paramLabel = "[TOPIC=]WHERE", description = JobOptions.START)
+    private List<String> starts = List.of();
 
     // Off by default. The same option in JobOptions says what it gains, why it is off and when to turn it on. See
     // journal/bugs/bug-K9-renamed-field.md.
@@ -66,7 +83,16 @@ final class UpgradeCommand implements Runnable {
                         Optional.empty(),
                         Optional.of(untried),
                         Optional.of(sameFields),
-                        Optional.empty()));
+                        Optional.empty(),
+                        StageOptions.of(0, drops, starts).ifAny()));
+        if (dryRun) {
+            UpgradePreview preview = new LocalCluster(directory).previewUpgrade(choice);
+            output.print(preview, () -> preview.describe() + "Nothing has changed.\n");
+            preview.refusal().ifPresent(why -> {
+                throw new ProblemException("the upgrade would be refused: " + why);
+            });
+            return;
+        }
         new LocalCluster(directory).upgrade(choice, !noSavepoint, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

@@ -3,18 +3,22 @@ package dev.tidewater.node.document;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.problem.JobProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Whether anybody needs to do anything about the job, and if so why. A move is no reason. */
+/** Whether anybody needs to do anything about the job, and if so why. A move is no reason, and nor is code that the job has not taken up. */
 public record Health(boolean healthy, List<String> reasons) {
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
     /** The one verdict, which the status, the metrics and the console all show. */
     public static Health of(JobStatus status) {
-        List<String> reasons = reasonsOf(status).stream().map(Problem::text).toList();
+        List<String> reasons = reasonsOf(status).stream()
+                .filter(problem -> !UpgradeProblem.leavesJobHealthy(problem))
+                .map(Problem::text)
+                .toList();
         return new Health(reasons.isEmpty(), reasons);
     }
 

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *
  * @param http the base URL of the node that answered
  * @param controller the address of the controller that leads
- * @param codedProblems one for each of the reasons in {@code health}; absent from a node of a release that had no codes
+ * @param codedProblems one for each of the reasons in {@code health}, and for code that was refused or is waiting; absent from a node of a release that had no codes
  * @param workers all that are not spares
  * @param unowned the ranges that no worker has now
  */

@@ -10,6 +10,7 @@ import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.storage.Site;
@@ -37,6 +38,7 @@ import dev.tidewater.node.security.Defences;
 import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.Jobs;
+import dev.tidewater.node.setup.StageOptions;
 import dev.tidewater.node.state.SavepointRoutes;
 import dev.tidewater.node.state.StateRoutes;
 import java.io.IOException;
@@ -220,6 +222,12 @@ public final class Node {
             ControllerLevels levels) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
+        StageOptions stages = config.loaded().choice().inheritance().stageOptions();
+        Orders orders = new Orders(
+                config.loaded().build(),
+                stages.graphVersion(),
+                stages.drops(),
+                stages.startsFor(config.job(), config.kafka()));
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         Optional<Origin> origin = origin();
         boolean isRecovered =
@@ -250,7 +258,8 @@ public final class Node {
                             scaling,
                             site,
                             levels)
-                    .takingSavepoints(savepoints);
+                    .takingSavepoints(savepoints)
+                    .following(orders);
             new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();
             controller.whenVetted(couldLead::set);
             monitor.watchController(controller::observe);

@@ -1,22 +1,21 @@
 package dev.tidewater.node.importing;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.OffsetsFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,29 +37,27 @@ public interface StartPositions {
     record AtOffsets(
             Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark, boolean earliest)
             implements StartPositions {
-        private static final Pattern LINE = Pattern.compile("([^,:]+)[,:](\\d{1,9})[,:](\\d{1,18})");
 
         public AtOffsets(Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark) {
             this(offsets, topicIds, watermark, false);
         }
 
-        /** Reads lines of {@code topic,partition,offset}, as Kafka's tools print them, with commas or colons. */
-        public static Map<String, Map<Integer, Long>> read(Path file) throws IOException {
+        /** @see OffsetsFile */
+        public static Map<String, Map<Integer, Long>> read(Path file) {
             Map<String, Map<Integer, Long>> offsets = new TreeMap<>();
-            List<String> lines = Files.readAllLines(file);
-            for (int index = 0; index < lines.size(); index++) {
-                String line = lines.get(index).strip();
-                if (line.isEmpty()) {
-                    continue;
-                }
-                Matcher fields = LINE.matcher(line);
-                if (!fields.matches()) {
-                    throw new ProblemException(file + ":" + (index + 1) + ": expected TOPIC,PARTITION,OFFSET");
-                }
-                Map<Integer, Long> ofTopic = offsets.computeIfAbsent(fields.group(1), _ -> new TreeMap<>());
-                if (ofTopic.put(Integer.valueOf(fields.group(2)), Long.valueOf(fields.group(3))) != null) {
-                    throw new ProblemException(file + ":" + (index + 1) + ": this partition has an offset already");
-                }
+            try {
+                OffsetsFile.read(file)
+                        .forEach((topic, own) -> offsets.put(
+                                topic,
+                                own.stream()
+                                        .collect(Collectors.toMap(
+                                                StartAt.Offset::partition, StartAt.Offset::offset, (_, _) -> {
+                                                    throw new ProblemException(
+                                                            file + " has several offsets for a partition of " + topic
+                                                                    + "; an import takes one");
+                                                }))));
+            } catch (IOException e) {
+                throw new ProblemException(String.valueOf(e.getMessage()), e);
             }
             return offsets;
         }

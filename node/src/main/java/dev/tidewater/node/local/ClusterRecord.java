@@ -3,6 +3,7 @@ package dev.tidewater.node.local;
 import dev.tidewater.node.setup.Endpoint;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +52,16 @@ public record ClusterRecord(
 
     ClusterRecord with(Blueprint changed) {
         return new ClusterRecord(FORMAT, changed, lib, bootstrap, controllers, processes);
+    }
+
+    ClusterRecord without(Predicate<Member> gone) {
+        return new ClusterRecord(
+                FORMAT,
+                blueprint,
+                lib,
+                bootstrap,
+                controllers,
+                processes.stream().filter(gone.negate()).toList());
     }
 
     /** The member takes the place of an earlier one with its id. */

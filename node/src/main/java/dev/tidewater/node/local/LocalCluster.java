@@ -4,10 +4,9 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.protocol.problem.JobProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
-import dev.tidewater.engine.storage.schema.Compatibility;
-import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Status;
+import dev.tidewater.node.document.UpgradePreview;
 import dev.tidewater.node.host.Services;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
@@ -90,6 +89,14 @@ public final class LocalCluster {
             Blueprint blueprint = record.blueprint();
             LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
             KafkaAccess kafka = blueprint.security().accessTo(record, directory);
+            Optional<UpgradeCheck> check = check(blueprint.job(), loaded);
+            Optional<UpgradePreview> ofGraph =
+                    check.map(it -> it.preview(kafka)).filter(UpgradePreview::changesGraph);
+            ofGraph.flatMap(UpgradePreview::refusal).ifPresent(why -> {
+                throw new ProblemException("nothing was changed: the new code is refused, since " + why);
+            });
+            ofGraph.ifPresent(preview -> preview.describe().lines().forEach(progress));
+            boolean changesGraph = ofGraph.isPresent();
             Runnable createTopics = () -> Services.requireKafka(
                     kafka, loaded.name(), loaded.job(), blueprint.partitions(), blueprint.replicas());
             boolean lacksTopics = !Services.missingTopics(kafka, new Topics(loaded.name()).usedBy(loaded.job()))
@@ -98,21 +105,37 @@ public final class LocalCluster {
                 // It only checks their settings.
                 createTopics.run();
             }
-            boolean isOneWay = isOneWay(blueprint.job(), loaded);
-            new Upgrade(directory, loaded.choice(), this::job, progress)
-                    .run(Optional.of(createTopics).filter(_ -> lacksTopics), isOneWay, isOneWay && mayTakeSavepoint);
+            boolean isOneWay = check.map(UpgradeCheck::isOneWay).orElse(true);
+            Upgrade upgrade = new Upgrade(
+                    directory,
+                    changesGraph ? loaded.choice().asGraphAfter(blueprint.job()) : loaded.choice(),
+                    this::job,
+                    progress);
+            if (changesGraph) {
+                upgrade.changeGraph(isOneWay && mayTakeSavepoint);
+            } else {
+                upgrade.run(Optional.of(createTopics).filter(_ -> lacksTopics), isOneWay, isOneWay && mayTakeSavepoint);
+            }
             return record;
         });
     }
 
-    /** Whether the running code could not read what the new code writes. Code that cannot be loaded any more is taken not to. */
-    private boolean isOneWay(JobChoice running, LoadedJob next) {
+    /** Compares the new code with the cluster's, and changes nothing. */
+    public UpgradePreview previewUpgrade(JobChoice choice) {
+        ClusterRecord record = directory.read();
+        Blueprint blueprint = record.blueprint();
+        LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
+        return new UpgradeCheck(Jobs.load(blueprint.job(), directory.root()).code(), loaded)
+                .preview(blueprint.security().accessTo(record, directory));
+    }
+
+    /** Empty if the running code cannot be loaded any more. The job then judges the new code alone. */
+    private Optional<UpgradeCheck> check(JobChoice running, LoadedJob next) {
         try {
-            JobSchema old = Jobs.load(running, directory.root()).code().schema();
-            return Compatibility.ofState(old, List.of(old, next.code().schema()))
-                    .isPresent();
+            return Optional.of(
+                    new UpgradeCheck(Jobs.load(running, directory.root()).code(), next));
         } catch (ProblemException _) {
-            return true;
+            return Optional.empty();
         }
     }
 
@@ -182,7 +205,7 @@ public final class LocalCluster {
     /** The broker or controllers that have died, which the job's own status cannot name. */
     public List<Problem> problems() {
         return directory.read().processes().stream()
-                .filter(member -> !member.is(Member.WORKER) && !member.isAlive())
+                .filter(member -> !member.is(Member.WORKER) && !Starter.isGuest(member) && !member.isAlive())
                 .map(this::notRunning)
                 .toList();
     }

@@ -16,11 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts processes for one command, which holds the cluster's lock, and answers for them until that command ends. */
 final class Starter {
     private static final int FEW_CORES = 4;
+    private static final String GUEST = "c-new";
 
     /** The variables that change no result. Any other of ours may stand for an option. */
     private static final String HANDED_DOWN =
@@ -30,6 +32,12 @@ final class Starter {
     private final List<Child> children = new ArrayList<>();
     private ClusterRecord record;
     private boolean finished;
+
+    /** What the cluster's file goes on saying, while it is open whether the job will take the new code. */
+    private Optional<Blueprint> recorded = Optional.empty();
+
+    /** The address of a controller that is not one of the cluster's own. */
+    private Optional<String> guest = Optional.empty();
 
     private record Child(Member member, Process process, long logStart) {}
 
@@ -62,13 +70,55 @@ final class Starter {
         for (int i = 0; i < record.controllers().size(); i++) {
             String id = "c" + (i + 1);
             if (!record.isRunning(id)) {
-                List<String> own = new ArrayList<>(record.blueprint().controllerOptions());
-                own.add("--listen=" + record.controllers().get(i));
-                own.add("--partitions=" + record.blueprint().partitions());
-                record.blueprint().featureLevel().ifPresent(level -> own.add("--feature-level=" + level));
-                startNode(id, Member.CONTROLLER, own.toArray(String[]::new));
+                startController(id, record.controllers().get(i));
             }
         }
+    }
+
+    /** From now on, nodes also know the address of a controller that {@link #startGuest} will start, and the cluster's file keeps its blueprint. */
+    void expectGuest(Blueprint present) {
+        guest = Optional.of(Endpoint.reserve().toString());
+        recorded = Optional.of(present);
+    }
+
+    /** Starts a controller beside the cluster's own, with an id that none of those has. */
+    Member startGuest() {
+        String id = IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> GUEST + number)
+                .filter(name -> !record.isRunning(name))
+                .findFirst()
+                .orElseThrow();
+        startController(id, guest.orElseThrow());
+        return started().getLast();
+    }
+
+    /** Gives the cluster's file the new blueprint. */
+    synchronized void commit() {
+        recorded = Optional.empty();
+        directory.write(record);
+    }
+
+    /** Takes the guests that have ended out of the cluster's file, since nothing is to start them again. */
+    synchronized void forgetGuests() {
+        guest = Optional.empty();
+        record = record.without(member -> isGuest(member) && !member.isAlive());
+        write();
+    }
+
+    static boolean isGuest(Member member) {
+        return member.id().startsWith(GUEST);
+    }
+
+    private void startController(String id, String address) {
+        List<String> own = new ArrayList<>(record.blueprint().controllerOptions());
+        own.add("--listen=" + address);
+        own.add("--partitions=" + record.blueprint().partitions());
+        record.blueprint().featureLevel().ifPresent(level -> own.add("--feature-level=" + level));
+        startNode(id, Member.CONTROLLER, own.toArray(String[]::new));
+    }
+
+    private void write() {
+        directory.write(recorded.map(record::with).orElse(record));
     }
 
     /** Gives each the lowest id that is free, so that directories are reused. */
@@ -89,7 +139,9 @@ final class Starter {
     void checkChildren() {
         for (Child child : children) {
             Process process = child.process();
-            if (!process.isAlive() && !(child.member().is(Member.WORKER) && process.exitValue() == 0)) {
+            if (!process.isAlive()
+                    && record.processes().contains(child.member())
+                    && !(child.member().is(Member.WORKER) && process.exitValue() == 0)) {
                 String id = child.member().id();
                 throw new ProblemException("%s exited with code %d: %s (see %s)"
                         .formatted(id, process.exitValue(), lastWords(child), directory.log(id)));
@@ -127,7 +179,8 @@ final class Starter {
         List<String> arguments = new ArrayList<>(List.of(own));
         arguments.addAll(record.blueprint().job().toArguments());
         arguments.add("--bootstrap=" + record.bootstrap());
-        arguments.add("--controllers=" + String.join(",", record.controllers()));
+        arguments.add("--controllers="
+                + Stream.concat(record.controllers().stream(), guest.stream()).collect(Collectors.joining(",")));
         arguments.add(
                 "--store=" + record.blueprint().store().orElse(directory.store().toString()));
         arguments.add("--http=" + http);
@@ -180,7 +233,7 @@ final class Starter {
                     id, kind, process.pid(), StartTimes.of(process.pid()).orElse(""), http);
             children.add(new Child(member, process, logStart));
             record = record.with(member);
-            directory.write(record);
+            write();
         } catch (IOException e) {
             throw new ProblemException("cannot start " + id + ": " + e.getMessage(), e);
         }

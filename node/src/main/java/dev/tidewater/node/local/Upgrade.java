@@ -1,6 +1,7 @@
 package dev.tidewater.node.local;
 
 import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.SavepointInfo;
@@ -23,6 +24,9 @@ import java.util.function.Supplier;
 /**
  * Replaces a local cluster's code: for each worker, starts one with the new code and drains the old into it. That is a move
  * like any other, so nothing stalls. The controllers go last, and the job runs on while they restart.
+ *
+ * <p>Code with another graph cannot work beside the old. All its workers and a controller are started first, and the job then changes
+ * to them by itself.
  */
 final class Upgrade {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -50,7 +54,8 @@ final class Upgrade {
      */
     void run(Optional<Runnable> createTopics, boolean isOneWay, boolean savesFirst) {
         List<Member> old = before.alive(Member.WORKER);
-        Member first = admitFirst(createTopics, savesFirst);
+        Member first = savingFirst(
+                savesFirst, () -> createTopics.map(this::startBeforeTopics).orElseGet(this::startWorker));
         progress.accept("The job has accepted the new code, on " + first.id() + ".");
         if (isOneWay || status().wantedWorkers() > 1) {
             // It can take over if the first dies, which the job insists on unless it has only one worker.
@@ -76,7 +81,84 @@ final class Upgrade {
         if (starter.record().alive(Member.WORKER).size() > Math.max(1, old.size())) {
             dismissOneSpare();
         }
+        restartControllers();
+    }
+
+    void changeGraph(boolean savesFirst) {
+        int wanted = Math.max(1, status().wantedWorkers());
+        // An upgrade that was interrupted may have left some that the job has not taken.
+        Stopper.stop(before.alive(Member.WORKER).stream()
+                .filter(worker -> !isListed(worker))
+                .toList());
+        List<Member> old = before.alive(Member.WORKER);
+        starter.expectGuest(before.blueprint());
+        savingFirst(savesFirst, () -> awaitNewGraph(wanted));
+        starter.commit();
+        progress.accept("The job has changed to the new graph.");
+        await("the new workers to take over", PATIENCE, () -> status().running() && status().activeWorkers() > 0);
+        old.forEach(this::drain);
+        while (starter.record().alive(Member.WORKER).size() < old.size()) {
+            startWorker();
+        }
+        restartControllers();
+        Stopper.stop(starter.record().alive(Member.CONTROLLER).stream()
+                .filter(Starter::isGuest)
+                .toList());
+        starter.forgetGuests();
+        await("the cluster's own controllers to take over", PATIENCE, () -> status().running());
+    }
+
+    /** The controller creates the new topics, so it is started only once a worker has passed its checks. */
+    private Member awaitNewGraph(int workers) {
+        starter.startWorkers(workers, "--await-outputs");
+        List<Member> fresh = starter.started();
+        BooleanSupplier hasChanged = () -> fresh.stream().anyMatch(this::isListed);
+        await(
+                "the new workers to be checked",
+                PATIENCE,
+                () -> hasChanged.getAsBoolean()
+                        || problem(UpgradeProblem.GRAPH_CHANGE_WAITING).isPresent());
+        Member controller = starter.startGuest();
+        Poll poll = new Poll(PATIENCE);
+        while (!hasChanged.getAsBoolean()) {
+            Optional<String> refusal = problem(UpgradeProblem.GRAPH_CHANGE_REFUSED);
+            if (refusal.isPresent()) {
+                throw new ProblemException(refusal.get());
+            }
+            starter.checkChildren();
+            if (!poll.again()) {
+                throw new ProblemException(
+                        problem(UpgradeProblem.GRAPH_CHANGE_WAITING).orElse("the graph has not changed in time"));
+            }
+        }
+        return controller;
+    }
+
+    /** A job that has changed its graph needs the new processes. If that is in doubt, they stay. */
+    private boolean mayHaveChanged() {
+        try {
+            Status now = status();
+            return now.codedProblems().orElse(List.of()).stream()
+                            .anyMatch(problem -> problem.is(UpgradeProblem.GRAPH_CHANGING))
+                    || now.workersAndSpares().stream()
+                            .anyMatch(listed -> starter.started().stream().anyMatch(own -> own.pid() == listed.pid()));
+        } catch (ProblemException _) {
+            return true;
+        }
+    }
+
+    private Optional<String> problem(UpgradeProblem code) {
+        return status().codedProblems().orElse(List.of()).stream()
+                .filter(problem -> problem.is(code))
+                .map(Problem::text)
+                .findFirst();
+    }
+
+    private void restartControllers() {
         for (Member controller : before.alive(Member.CONTROLLER)) {
+            if (Starter.isGuest(controller)) {
+                continue;
+            }
             Stopper.stop(List.of(controller));
             starter.startServices();
             RemoteJob restarted = nodeOf(starter.started().getLast());
@@ -94,18 +176,23 @@ final class Upgrade {
     }
 
     /** The savepoint comes first, since a job that is short of workers puts a new one to work at once. */
-    private Member admitFirst(Optional<Runnable> createTopics, boolean savesFirst) {
+    private Member savingFirst(boolean savesFirst, Supplier<Member> start) {
         Optional<String> savepoint = Optional.empty();
         try {
             savepoint = savesFirst ? Optional.of(takeSavepoint()) : Optional.empty();
-            Member first = createTopics.map(this::startBeforeTopics).orElseGet(this::startWorker);
+            Member first = start.get();
             savepoint.ifPresent(id -> progress.accept(
                     "The old code cannot read what the new writes. Took savepoint " + id + " to go back to."));
             return first;
         } catch (ProblemException e) {
+            if (starter.started().stream().anyMatch(Starter::isGuest) && mayHaveChanged()) {
+                throw new ProblemException(
+                        e.getMessage() + ". The job may have changed to the new graph; run the same command again", e);
+            }
             // A worker that failed in any other way may have written what the old code cannot read.
-            boolean isDiscarded = starter.hasAnyFailedToStart()
-                    && savepoint.filter(this::discard).isPresent();
+            boolean isDiscarded =
+                    (starter.hasAnyFailedToStart() || starter.started().stream().anyMatch(Starter::isGuest))
+                            && savepoint.filter(this::discard).isPresent();
             starter.abandon();
             directory.write(before);
             String kept = savepoint

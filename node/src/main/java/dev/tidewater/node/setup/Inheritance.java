@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  *     {@code cluster.json} of an earlier build has no such list
  * @param sameFields the states whose stored fields this code is vouched to have. It holds for this code alone, too
  * @param topicsWithOldRows the grown tables that a new job loads even if deleted rows may come back
+ * @param stages about the stages that this code brings
  */
 public record Inheritance(
         Optional<String> savepoint,
@@ -34,7 +35,8 @@ public record Inheritance(
         Optional<String> recoveredJob,
         Optional<List<String>> untried,
         Optional<List<String>> sameFields,
-        Optional<List<String>> topicsWithOldRows) {
+        Optional<List<String>> topicsWithOldRows,
+        Optional<StageOptions> stages) {
     public static final Inheritance NONE = new Inheritance(
             Optional.empty(),
             false,
@@ -44,6 +46,7 @@ public record Inheritance(
             Optional.empty(),
             List.of(),
             List.of(),
+            Optional.empty(),
             Optional.empty(),
             Optional.empty(),
             Optional.empty(),
@@ -67,7 +70,8 @@ public record Inheritance(
                 savepoint.isPresent() ? recoveredJob : recoveredJob.or(before::recoveredJob),
                 untried,
                 sameFields,
-                topicsWithOldRows);
+                topicsWithOldRows,
+                stageOptions().over(before.stageOptions()).ifAny());
     }
 
     /** With what was said of the code that is running, unless this says something else. */
@@ -84,7 +88,29 @@ public record Inheritance(
                 recoveredJob,
                 untried.filter(names -> !names.isEmpty()).or(running::untried),
                 sameFields.filter(names -> !names.isEmpty()).or(running::sameFields),
-                topicsWithOldRows);
+                topicsWithOldRows,
+                stageOptions().besides(running.stageOptions()).ifAny());
+    }
+
+    public StageOptions stageOptions() {
+        return stages.orElse(StageOptions.NONE);
+    }
+
+    Inheritance with(StageOptions options) {
+        return new Inheritance(
+                savepoint,
+                freshInput,
+                sameInput,
+                skipLostInput,
+                allowRepeats,
+                skipCheck,
+                abandoned,
+                abandonedJobs,
+                recoveredJob,
+                untried,
+                sameFields,
+                topicsWithOldRows,
+                options.ifAny());
     }
 
     List<String> toArguments() {
@@ -111,6 +137,7 @@ public record Inheritance(
         untried.orElse(List.of()).forEach(name -> arguments.add("--skip-trial=" + name));
         sameFields.orElse(List.of()).forEach(name -> arguments.add("--same-fields=" + name));
         topicsWithOldRows.orElse(List.of()).forEach(topic -> arguments.add("--accept-old-rows=" + topic));
+        arguments.addAll(stageOptions().toArguments());
         return arguments;
     }
 }

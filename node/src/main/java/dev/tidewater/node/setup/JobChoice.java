@@ -41,6 +41,17 @@ public record JobChoice(
         return new JobChoice(provider, paths, parameters, name, inheritance);
     }
 
+    /** The same as the graph that follows another choice's. */
+    public JobChoice asGraphAfter(JobChoice before) {
+        int version = Math.max(1, before.inheritance.stageOptions().graphVersion()) + 1;
+        return new JobChoice(
+                provider,
+                jars,
+                parameters,
+                name,
+                inheritance.with(inheritance.stageOptions().withGraphVersion(version)));
+    }
+
     /** The options that make this choice. */
     public List<String> toArguments() {
         List<String> arguments = new ArrayList<>();

@@ -26,7 +26,8 @@ public record LoadedJob(
 
     public Code code() {
         return Code.of(job, build, choice.inheritance().abandoned())
-                .withSameFields(choice.inheritance().sameFields().orElse(List.of()));
+                .withSameFields(choice.inheritance().sameFields().orElse(List.of()))
+                .withGraphVersion(choice.inheritance().stageOptions().graphVersion());
     }
 
     /**

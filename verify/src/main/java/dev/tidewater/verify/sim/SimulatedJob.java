@@ -41,6 +41,9 @@ enum SimulatedJob {
     JOINS(seed -> new JoinSimulation(seed, false)),
     /** The same job is stopped at a savepoint, and its heir finds a backlog. */
     STOPPED_JOINS(seed -> new JoinSimulation(seed, true)),
+    /** Upgrades add and drop stages, timers, an input and outputs. */
+    GRAPHS(GraphSimulation::new),
+
     /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
     TABLES(TableSimulation::new),
     /** A counting job whose input expires, loses its tail, is created again or gains partitions. */

@@ -40,6 +40,21 @@ public sealed interface ControlEvent {
             @Field(2) List<Checkpoint> starts,
             @Field(3) SchemaHistory provenance) implements ControlEvent {}
 
+    /** A step towards a change of the graph; see {@link LoggedGraph}. Without a drain, the change is called off. */
+    @Case(420)
+    record GraphDraining(@Field(1) Optional<LoggedGraph.Drain> drain) implements ControlEvent {}
+
+    /**
+     * The job has other stages. Those that it keeps have their ids and epochs, and the epochs of the others are forgotten.
+     *
+     * @param starts the closed epochs that the new stages begin with
+     */
+    @Case(421)
+    record GraphChanged(
+            @Field(1) JobTopology layout,
+            @Field(2) List<Checkpoint> starts,
+            @Field(3) SchemaHistory provenance) implements ControlEvent {}
+
     /** Newer code writes one more topic. */
     @Case(3)
     record OutputAdded(@Field(1) JobTopology.Topic topic) implements ControlEvent {}
@@ -297,7 +312,8 @@ public sealed interface ControlEvent {
             @Field(53) Optional<String> chosenInstance,
             @Field(95) Optional<LoggedRepeats> repeats,
             @Field(value = 220, optional = true) int requiredLevel,
-            @Field(260) Optional<LoggedOutputs.Restated> outputs)
+            @Field(260) Optional<LoggedOutputs.Restated> outputs,
+            @Field(420) Optional<LoggedGraph> graph)
             implements ControlEvent {}
 
     /**

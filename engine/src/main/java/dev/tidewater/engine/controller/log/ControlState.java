@@ -52,6 +52,7 @@ public final class ControlState {
     private SchemaHistory provenance = SchemaHistory.NONE;
     private LoggedRemedies remedies = LoggedRemedies.NONE;
     private LoggedTails tails = new LoggedTails();
+    private LoggedGraph graph = LoggedGraph.UNCHANGED;
     private LoggedOutputs outputs = new LoggedOutputs();
     private final LateCopies repeats = new LateCopies();
     private long version;
@@ -74,6 +75,8 @@ public final class ControlState {
                 setProvenance(restored.provenance());
                 restored.starts().forEach(this::startFrom);
             }
+            case ControlEvent.GraphDraining(Optional<LoggedGraph.Drain> drain) -> graph = graph.with(drain);
+            case ControlEvent.GraphChanged changed -> changeGraph(changed);
             case ControlEvent.OutputAdded(JobTopology.Topic topic) -> layout = Optional.of(layout().with(topic));
             case ControlEvent.OutputChanged(JobTopology.Topic topic) ->
                 layout = Optional.of(layout().withChanged(topic));
@@ -217,7 +220,8 @@ public final class ControlState {
                 chosenInstance,
                 Optional.of(repeats.restate()),
                 requiredLevel(),
-                outputs.restate());
+                outputs.restate(),
+                Optional.of(graph).filter(it -> !it.equals(LoggedGraph.UNCHANGED)));
     }
 
     /** Counts events, across all leaders. */
@@ -295,12 +299,21 @@ public final class ControlState {
         return provenance;
     }
 
-    /** Whether newer code has been at work, which writes what this worker cannot read. */
-    public boolean isOutdated(Member member) {
-        return schemas.isOutdated(member.term());
+    public LoggedGraph graph() {
+        return graph;
     }
 
-    /** One member for each schema that any has, oldest first. */
+    /** Whether a term began before the job's graph last changed. */
+    public boolean isOfFormerGraph(Term term) {
+        return graph.formerOf(term).isPresent();
+    }
+
+    /** Whether newer code has been at work, which writes what this worker cannot read, or has other stages. */
+    public boolean isOutdated(Member member) {
+        return schemas.isOutdated(member.term()) || isOfFormerGraph(member.term());
+    }
+
+    /** One member for each schema of the present graph that any has, oldest first. */
     public Stream<Member> oneOfEachSchema() {
         return schemas.oldestOfEach().map(this::member);
     }
@@ -429,6 +442,22 @@ public final class ControlState {
         }
     }
 
+    private void changeGraph(ControlEvent.GraphChanged changed) {
+        JobTopology next = changed.layout();
+        graph = graph.succeeding(layout(), nextTerm());
+        layout = Optional.of(next);
+        for (Member member : List.copyOf(members.values())) {
+            schemas.remove(member);
+            setRole(member.term(), Role.LEAVING);
+        }
+        setProvenance(changed.provenance());
+        List.copyOf(tenures.values()).stream()
+                .filter(tenure -> !next.ids().has(tenure.range().partition()))
+                .forEach(this::remove);
+        hungCalls.removeIf(call -> next.numberOf(call.site().stage()) < 0);
+        changed.starts().forEach(this::startFrom);
+    }
+
     private void startFrom(Checkpoint start) {
         put(new EpochState(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
         nextEpoch = start.epoch().number() + 1;
@@ -461,7 +490,9 @@ public final class ControlState {
 
     private void add(Member member) {
         members.put(member.term(), member);
-        schemas.add(member);
+        if (!isOfFormerGraph(member.term())) {
+            schemas.add(member);
+        }
     }
 
     private void remove(Member member) {
@@ -492,6 +523,7 @@ public final class ControlState {
     private void restore(ControlEvent.Restated restated) {
         version = restated.version();
         layout = restated.layout();
+        graph = restated.graph().orElse(LoggedGraph.UNCHANGED);
         requiredLevel = restated.requiredLevel();
         plan = restated.plan();
         journalId = restated.journalId();

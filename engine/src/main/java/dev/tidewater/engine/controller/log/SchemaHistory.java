@@ -50,6 +50,20 @@ public record SchemaHistory(
                 savepoint.codecs());
     }
 
+    /** @see JobSchema#carriedOverTo */
+    public SchemaHistory carriedOverTo(JobSchema heir) {
+        return new SchemaHistory(
+                origin,
+                writers.stream()
+                        .map(writer -> writer.carriedOverTo(heir))
+                        .distinct()
+                        .toList(),
+                latestBuild,
+                vouchers,
+                earlierBuild,
+                codecs.map(history -> history.carriedOverTo(heir)));
+    }
+
     public CodecHistory ofCodecs() {
         return codecs.orElse(CodecHistory.NONE);
     }

@@ -36,6 +36,11 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         /** Why it must not lead a job in this state, if it must not. */
         Optional<String> obstacleIn(ControlState state);
 
+        /** Whether the leader has stopped the job for this very controller to take over. */
+        default boolean isAwaitedIn(ControlState state) {
+            return false;
+        }
+
         /** Outlasts a standby, since it remembers how often it has led to a claim. */
         UnansweredWorkers unanswered();
 
@@ -202,7 +207,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         boolean overdue = leaderIsGone
                 ? unheardNanos > pace.allowedSilenceNanos()
                 : quietNanos > Math.max(patienceNanos, pace.allowedSilenceNanos());
-        if (endOffset == 0 || (probed && nextOffset > lastProbeOffset && overdue)) {
+        if (endOffset == 0 || heir.isAwaitedIn(state) || (probed && nextOffset > lastProbeOffset && overdue)) {
             claim();
         } else if (heir.unanswered().outnumberTheRest()
                 && quietNanos < settings.failureTimeout().toNanos()) {

@@ -40,6 +40,7 @@ public final class Admissions {
     private final Log log;
     private final CompatibilityGate vetting;
     private final StoreVetting storeVetting;
+    private final GraphLobby lobby;
     private final Obstacle obstacle;
 
     /** The journal partition that is set aside for each worker that is being admitted, by its id. */
@@ -54,7 +55,8 @@ public final class Admissions {
 
     /** @param roots gives the checkpoints that new code is tried on, unless it cannot tell just now */
     public Admissions(LeaderContext context, Challenges challenges, Supplier<Optional<List<Checkpoint>>> roots) {
-        this.vetting = new CompatibilityGate(context, roots);
+        this.vetting = new CompatibilityGate(context, roots, false);
+        this.lobby = new GraphLobby(context, roots);
         this.obstacle = new Obstacle(context.ports().loop());
         this.storeVetting = new StoreVetting(context, challenges);
         this.context = context;
@@ -76,7 +78,7 @@ public final class Admissions {
             vetting.refuse(join, unsupported.get());
             return Optional.empty();
         }
-        if (!storeVetting.passes(join) || !vetting.passes(join)) {
+        if (!storeVetting.passes(join) || lobby.receive(join) || !vetting.passes(join)) {
             return Optional.empty();
         }
         if (holder.isPresent()) {
@@ -99,8 +101,13 @@ public final class Admissions {
     }
 
     public List<Problem> problems() {
-        return Stream.concat(storeVetting.problems().stream(), vetting.problems().stream())
+        return Stream.of(storeVetting.problems(), vetting.problems(), lobby.problems())
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    public GraphLobby lobby() {
+        return lobby;
     }
 
     /** Why Kafka does not give workers what they need to join, if it does not. */

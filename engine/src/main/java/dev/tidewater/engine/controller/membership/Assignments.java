@@ -4,6 +4,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.LoggedGraph;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -46,6 +47,14 @@ public final class Assignments {
         this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
     }
 
+    /** Workers of a former graph may not have this leader on their lists, and then must hear from it first. */
+    public void start() {
+        state.members().stream()
+                .map(Member::term)
+                .filter(state::isOfFormerGraph)
+                .forEach(this::resend);
+    }
+
     /** Notes whom an event concerns, before it is applied. */
     public void onEvent(ControlEvent event) {
         switch (event) {
@@ -78,6 +87,7 @@ public final class Assignments {
                     ControlEvent.RemedySpent _,
                     ControlEvent.CallHung _,
                     ControlEvent.StopChanged _,
+                    ControlEvent.GraphDraining _,
                     ControlEvent.OutputChanged _,
                     ControlEvent.OutputScattered _,
                     ControlEvent.FeatureLevelRaised _,
@@ -97,6 +107,7 @@ public final class Assignments {
                         .forEach(partition -> changed(Range.whole(state.layout().partitionOf(stage, partition))));
             case ControlEvent.Created _,
                     ControlEvent.Restored _,
+                    ControlEvent.GraphChanged _,
                     ControlEvent.OutputAdded _,
                     ControlEvent.OfSavepoint _,
                     ControlEvent.StoreMarked _,
@@ -171,14 +182,17 @@ public final class Assignments {
                 Message.Assignment assignment = new Message.Assignment(
                         context.exchange().address(),
                         state.version(),
-                        state.layout(),
+                        state.graph()
+                                .formerOf(term)
+                                .map(LoggedGraph.Former::layout)
+                                .orElse(state.layout()),
                         member.admission(),
                         grants,
                         state.isDismissed(member),
                         state.remedies().standing(),
                         member.resumptions(),
                         hungCallsFor(member, grants),
-                        state.stop(),
+                        state.graph().stopFor(term).or(state::stop),
                         fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)),
                         state.provenance().trustIn(member.code()),
                         heldRecords,

@@ -42,6 +42,7 @@ final class CompatibilityGate {
 
     private final LeaderContext context;
     private final ControlState state;
+    private final boolean isForNextGraph;
     private final Supplier<Optional<List<Checkpoint>>> roots;
 
     /** A controller leads only if it is wired as the layout is, so this stands for the job until a worker has been at work. */
@@ -57,8 +58,12 @@ final class CompatibilityGate {
 
     private long waitingUntilNanos = Long.MIN_VALUE;
 
-    /** @param roots gives the checkpoints that the job's state is in, unless it cannot tell just now */
-    CompatibilityGate(LeaderContext context, Supplier<Optional<List<Checkpoint>>> roots) {
+    /**
+     * @param roots gives the checkpoints that the job's state is in, unless it cannot tell just now
+     * @param isForNextGraph whether its workers are to take over once the graph has changed to theirs, and never work beside the present ones
+     */
+    CompatibilityGate(LeaderContext context, Supplier<Optional<List<Checkpoint>>> roots, boolean isForNextGraph) {
+        this.isForNextGraph = isForNextGraph;
         this.context = context;
         this.state = context.state();
         this.roots = roots;
@@ -73,7 +78,7 @@ final class CompatibilityGate {
                 .flatMap(_ -> Vouching.despiteAnyWord(code, this::obstacleTo))
                 .or(join::obstacle);
         if (obstacle.isPresent()) {
-            refuse(join, obstacle.get());
+            refuse(join, obstacle.get() + adviceOnGraph(code));
             return false;
         }
         boolean mayNeedAWord = unvouched.isPresent() || needsATrial(join);
@@ -86,7 +91,7 @@ final class CompatibilityGate {
             join.unreadable().ifPresent(why -> unreadable.put(join.info().id(), new Refusal(why, context.nanos())));
             return false;
         }
-        return hasItsOutputs(join.info().id(), join.code());
+        return isForNextGraph || hasItsOutputs(join.info().id(), join.code());
     }
 
     /** Must be asked again at the moment of admission, since other workers are admitted meanwhile. */
@@ -94,7 +99,35 @@ final class CompatibilityGate {
         return obstacleTo(join.code()).isEmpty() && join.decoded().containsAll(examplesFor(join.code()));
     }
 
+    boolean hasAnotherGraph(Code code) {
+        return Compatibility.ofWiring(code.schema(), leaders).isPresent();
+    }
+
+    private String adviceOnGraph(Code code) {
+        return isForNextGraph || !hasAnotherGraph(code)
+                ? ""
+                : ". If the job is to have this graph, run 'tidewater upgrade', or start a controller and workers with this code and --graph-version "
+                        + (state.layout().graphVersion() + 1);
+    }
+
+    private SchemaHistory historyFor(Code code) {
+        return isForNextGraph ? state.provenance().carriedOverTo(code.schema()) : state.provenance();
+    }
+
+    /** The number that some code has for a checkpoint's stage, or -1 if it drops that stage. */
+    private int stageOf(Checkpoint part, Code code) {
+        JobTopology layout = state.layout();
+        return code.schema()
+                .stageNames()
+                .indexOf(layout.inputs()
+                        .get(layout.stageOf(part.range().partition()))
+                        .stage());
+    }
+
     private Optional<String> obstacleTo(Code code) {
+        if (isForNextGraph) {
+            return historyFor(code).obstacleTo(code);
+        }
         return state.provenance()
                 .obstacleTo(code)
                 .or(() -> Compatibility.ofWiring(code.schema(), leaders)
@@ -134,7 +167,8 @@ final class CompatibilityGate {
                 id,
                 "worker " + id + " has passed its checks, and waits for its output " + lack.reason() + "; create it")));
         state.members().stream()
-                .filter(member -> member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
+                .filter(member ->
+                        !isForNextGraph && member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
                 .forEach(
                         member -> problems.add(
                                 UpgradeProblem.CODE_OUTDATED.of(
@@ -187,11 +221,12 @@ final class CompatibilityGate {
     /** A spare's examples count too, since it may be put to work at any time. */
     private List<CodecExample> examplesFor(Code code) {
         List<CodecExample> ofMembers = state.members().stream()
+                .filter(member -> !isForNextGraph && !state.isOfFormerGraph(member.term()))
                 .map(member -> member.code().examples())
                 .distinct()
                 .flatMap(List::stream)
                 .toList();
-        return state.provenance().ofCodecs().withExamples(ofMembers).toBeDecodedBy(code);
+        return historyFor(code).ofCodecs().withExamples(ofMembers).toBeDecodedBy(code);
     }
 
     /** A new build waits for the checkpoints, as its trial would, so that one refusal can name every word that it needs. */
@@ -202,12 +237,9 @@ final class CompatibilityGate {
             if (checkpoints.isEmpty()) {
                 return false;
             }
-            SchemaHistory history = state.provenance();
+            SchemaHistory history = historyFor(join.code());
             Vouching vouching = new Vouching(
-                    history.ofCodecs(),
-                    history.writers(),
-                    checkpoints.get(),
-                    part -> state.layout().stageOf(part.range().partition()));
+                    history.ofCodecs(), history.writers(), checkpoints.get(), part -> stageOf(part, join.code()));
             check = code -> obstacleTo(code).or(() -> vouching.doubtAbout(history.asVouchedFor(code)));
         }
         Optional<String> refusal = Vouching.refusal(join.code(), check);
@@ -236,18 +268,18 @@ final class CompatibilityGate {
         if (!needsATrial(join)) {
             return true;
         }
-        Optional<List<Message.Sample>> samples = awaitRoots().map(this::samplesOf);
+        Optional<List<Message.Sample>> samples = awaitRoots().map(parts -> samplesOf(parts, join.code()));
         samples.filter(some -> !some.isEmpty())
                 .ifPresent(some -> context.exchange()
                         .send(join.info().address(), new Message.Trial(join.nonce(), some, List.of())));
         return samples.filter(List::isEmpty).isPresent();
     }
 
-    private List<Message.Sample> samplesOf(List<Checkpoint> checkpoints) {
-        return IntStream.range(0, state.layout().inputs().size())
+    private List<Message.Sample> samplesOf(List<Checkpoint> checkpoints, Code code) {
+        return IntStream.range(0, code.schema().stages().size())
                 .boxed()
                 .flatMap(stage -> checkpoints.stream()
-                        .filter(part -> state.layout().stageOf(part.range().partition()) == stage)
+                        .filter(part -> stageOf(part, code) == stage)
                         .filter(part ->
                                 !part.layers().isEmpty() || !part.spans().isEmpty())
                         .limit(SAMPLES_PER_STAGE)

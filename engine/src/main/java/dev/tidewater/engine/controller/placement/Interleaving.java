@@ -29,7 +29,7 @@ public final class Interleaving {
         }
         turns.sort(Comparator.comparingDouble(Turn::progress));
         partitionsByTurn = turns.stream().mapToInt(Turn::partition).toArray();
-        turnsByPartition = new int[turns.size()];
+        turnsByPartition = new int[ids.count()];
         for (int turn = 0; turn < turns.size(); turn++) {
             turnsByPartition[partitionsByTurn[turn]] = turn;
         }

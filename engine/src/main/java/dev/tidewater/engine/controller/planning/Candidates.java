@@ -174,7 +174,11 @@ final class Candidates {
     }
 
     boolean hasOrphans() {
-        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.isAlive(tenure.owner()));
+        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !canKeepRanges(tenure.owner()));
+    }
+
+    private boolean canKeepRanges(Term owner) {
+        return roster.isAlive(owner) && !state.isOfFormerGraph(owner);
     }
 
     int wanted() {

@@ -113,7 +113,7 @@ final class Holdings {
     private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load, Leftovers leftovers) {
         return new Holding(
                 tenure.range(),
-                Optional.of(tenure.owner()).filter(roster::isAlive),
+                Optional.of(tenure.owner()).filter(owner -> roster.isAlive(owner) && !state.isOfFormerGraph(owner)),
                 load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
                 load.map(known -> hotKeysOf(tenure.range().partition(), known)).orElse(List.of()),
                 bytesOf(tenure),

@@ -202,9 +202,14 @@ final class Proposer {
     }
 
     private Proposal merge(Optional<Long> partition) {
-        int partitions = state.layout().inputPartitions();
+        PartitionIds ids = state.layout().ids();
+        int partitions = ids.count();
         if (partition.filter(index -> index < 0 || index >= partitions).isPresent()) {
             return new Proposal.Impossible("the partitions are 0 to " + (partitions - 1));
+        }
+        if (partition.filter(index -> !ids.has(index.intValue())).isPresent()) {
+            return new Proposal.Impossible(
+                    "that partition went with a stage that was dropped; the status lists the ranges");
         }
         List<Placement> layout = Planner.merge(
                 holdings.current(), partition.stream().mapToInt(Long::intValue).findFirst());

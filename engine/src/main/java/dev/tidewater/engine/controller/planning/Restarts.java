@@ -127,6 +127,13 @@ final class Restarts {
 
     /** Whether much state would otherwise move twice, or be fetched from the store. The failover of a lone worker never waits for its disk. */
     private boolean isWorthWaiting(int workers, long bytesOnDisks) {
+        // Owners that are still here belong to a former graph. They serve their state, and no other worker has it on a
+        // disk.
+        if (workers >= candidates.wanted()
+                && candidates.owners().stream()
+                        .anyMatch(owner -> roster.isAlive(owner) && state.isOfFormerGraph(owner))) {
+            return false;
+        }
         long bytes = bytesOf(currentTenures());
         long atStake =
                 workers < candidates.wanted() ? bytes : candidates.owners().size() > 1 ? bytes - bytesOnDisks : 0;

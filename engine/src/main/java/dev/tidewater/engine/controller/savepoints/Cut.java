@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * <p>A job that is being stopped needs no pauses. Its stages are stopped one by one, each when it has read all that the earlier
  * ones have sent.
  */
-final class Cut {
+public final class Cut {
     private static final Logger LOG = LoggerFactory.getLogger(Cut.class);
 
     private final LeaderContext context;
@@ -85,7 +85,7 @@ final class Cut {
     }
 
     /** Goes through the same steps and pauses nothing, to learn whether the later stages would drain in time. */
-    static void rehearse(
+    public static void rehearse(
             LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
         new Cut(context, roster, false, Optional.empty(), timeout, then).cutStage(0);
     }
@@ -98,6 +98,16 @@ final class Cut {
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
         new Cut(context, roster, false, Optional.of(stop), timeout, then).cutStage(0);
+    }
+
+    /** As {@link #upTo}, for a caller that has cut the stages before the last stopped one already, and needs no checkpoints of them. */
+    public static void nextStepOf(
+            Stop stop,
+            LeaderContext context,
+            HeartbeatTracker roster,
+            Duration timeout,
+            Consumer<Result<List<Checkpoint>>> then) {
+        new Cut(context, roster, false, Optional.of(stop), timeout, then).cutStage(Math.max(0, stop.stages() - 1));
     }
 
     private void cutStage(int index) {

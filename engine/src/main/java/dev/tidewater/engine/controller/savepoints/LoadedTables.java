@@ -25,9 +25,9 @@ final class LoadedTables {
         boolean isImport =
                 savepoint.publisher().map(Savepoint.Publisher::isOfImport).orElse(true);
         IntPredicate hadBegun = stage ->
-                modes.get(stage) == StageStart.Mode.RESUME && isPastItsStart(topology, savepoint, stage, extents);
+                modes.get(stage).goesOn() && isPastItsStart(topology, savepoint, stage, extents, modes.get(stage));
         IntPredicate goesOn = stage -> modes.get(stage) == StageStart.Mode.INTERNAL
-                || (isImport ? hadBegun.test(stage) : modes.get(stage) == StageStart.Mode.RESUME);
+                || (isImport ? hadBegun.test(stage) : modes.get(stage).goesOn());
         JobTopology result = topology;
         for (int stage = 0; stage < modes.size(); stage++) {
             InputState input = topology.inputs().get(stage).state();
@@ -41,12 +41,15 @@ final class LoadedTables {
     }
 
     private static boolean isPastItsStart(
-            JobTopology topology, Savepoint savepoint, int stage, List<Log.Extent> extents) {
+            JobTopology topology, Savepoint savepoint, int stage, List<Log.Extent> extents, StageStart.Mode mode) {
         int partitions = Math.min(
                 savepoint.inputs().get(stage).partitions(),
                 topology.inputs().get(stage).partitions());
         return IntStream.range(0, partitions).anyMatch(partition -> {
-            long start = extents.get(topology.ids().idOf(stage, partition)).start();
+            // A mirror does not show where the saved topic began.
+            long start = mode == StageStart.Mode.MIRROR
+                    ? 0
+                    : extents.get(topology.ids().idOf(stage, partition)).start();
             return savepoint.partsOf(stage, partition).stream().anyMatch(part -> part.offset() > start);
         });
     }

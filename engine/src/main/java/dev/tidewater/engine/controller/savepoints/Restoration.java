@@ -6,6 +6,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.SchemaHistory;
+import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.tables.InputProbe;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -71,6 +72,7 @@ public final class Restoration {
             LeaderContext context,
             Site site,
             Origin origin,
+            InputStarts starts,
             JobTopology layout,
             List<Log.Extent> extents,
             InputProbe probe,
@@ -112,16 +114,23 @@ public final class Restoration {
                             Consumer<Starts.Found> begin = found -> probe.prepare(
                                     found.applyTo(layout),
                                     extents,
-                                    stage -> found.modes().get(stage) != StageStart.Mode.RESUME,
+                                    stage -> !found.modes().get(stage).goesOn(),
                                     prepared -> finish.accept(found, prepared));
                             Repeats repeats = new Repeats(context, site, layout);
                             levelObstacle(savepoint, layout)
                                     .or(() -> obstacle(context.job(), origin, savepoint))
                                     .ifPresentOrElse(
                                             refuse,
-                                            () -> Starts.find(
-                                                    context, savepoint, origin, layout, extents, repeats, refuse,
-                                                    begin));
+                                            () -> MirrorOffsets.findAll(
+                                                    context,
+                                                    savepoint,
+                                                    starts,
+                                                    layout,
+                                                    extents,
+                                                    refuse,
+                                                    mirrors -> Starts.find(
+                                                            context, savepoint, origin, mirrors, layout, extents,
+                                                            repeats, refuse, begin)));
                         });
     }
 

@@ -124,6 +124,9 @@ public final class SavepointTaker {
         if (state.savings().stream().anyMatch(saving -> saving.id().equals(id))) {
             return Optional.empty();
         }
+        if (state.graph().drain().isPresent()) {
+            return Optional.of("the job's graph is being changed; try again in a few seconds");
+        }
         if (state.savingUnderWay().isPresent()) {
             return state.savingUnderWay()
                     .map(other -> "savepoint " + other.id() + " is still being taken; wait for it, or delete it");

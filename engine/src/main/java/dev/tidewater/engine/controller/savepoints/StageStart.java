@@ -43,12 +43,19 @@ final class StageStart {
     enum Mode {
         /** It is the saved topic, and each saved offset holds if the log still has it. */
         RESUME,
+        /** It is a copy of the saved topic, in which each saved offset has a translation. */
+        MIRROR,
         /** It is another topic, read from its start. */
         OTHER_TOPIC,
         /** The savepoint has no topic id to tell by, and the operator says that it is another topic of the same name. */
         SAID_TO_BE_OTHER,
         /** Nothing was in flight at the cut, and whatever this topic holds was written by another job. */
-        INTERNAL
+        INTERNAL;
+
+        /** Whether the stage reads on from where the saved job had come. */
+        boolean goesOn() {
+            return this == RESUME || this == MIRROR;
+        }
     }
 
     private final Savepoint savepoint;
@@ -58,6 +65,7 @@ final class StageStart {
     private final Mode mode;
     private final List<Log.Extent> extents;
     private final SavedPositions saved;
+    private final Optional<MirrorOffsets> mirror;
 
     /** By partition of another topic, and by the hash at which a watermark begins, the first record of those keys. */
     private final Map<Integer, Map<Integer, Long>> firstOffsets = new HashMap<>();
@@ -71,7 +79,9 @@ final class StageStart {
             Stage<?, ?> stage,
             JobTopology layout,
             Mode mode,
-            List<Log.Extent> extents) {
+            List<Log.Extent> extents,
+            Optional<MirrorOffsets> mirror) {
+        this.mirror = mirror;
         this.savepoint = savepoint;
         this.number = number;
         this.stage = stage;
@@ -137,7 +147,7 @@ final class StageStart {
         JobTopology.Input now = layout.inputs().get(number);
         if (isOtherTopic(was, now) || partitions() < saved.partitions()) {
             return Optional.of(
-                    "its offsets are those of topic %s (id %s, %d partitions), but stage %s would read another: %s (id %s, %d partitions). If that has only records which the savepoint has not read, give --fresh-input to read it from its start"
+                    "its offsets are those of topic %s (id %s, %d partitions), but stage %s would read another: %s (id %s, %d partitions). If that has only records which the savepoint has not read, give --fresh-input to read it from its start. If it is a mirror, give --start offsets:FILE with what 'tidewater savepoint translate' has printed"
                             .formatted(
                                     was.topic(),
                                     was.topicId().map(TopicId::toString).orElse("unknown"),
@@ -185,7 +195,7 @@ final class StageStart {
 
     /** One sentence for each partition that lacks a saved offset or, in another topic, its beginning. */
     List<String> losses() {
-        return IntStream.range(0, mode == Mode.INTERNAL ? 0 : partitions())
+        return IntStream.range(0, mode == Mode.INTERNAL || mode == Mode.MIRROR ? 0 : partitions())
                 .mapToObj(this::lossIn)
                 .flatMap(Optional::stream)
                 .toList();
@@ -231,6 +241,15 @@ final class StageStart {
                                     part.layers(),
                                     List.of())
                             .noting(part.notes());
+                    if (mode == Mode.MIRROR) {
+                        // A mirror gets each record later than the original, so what was unread there is no older here.
+                        return placed.withOffsets(offset -> mirror.orElseThrow().translate(partition, offset))
+                                .withUnreadSince(
+                                        part.source().loadEnd() == 0
+                                                ? part.source().unreadSinceMillis()
+                                                : 0,
+                                        0);
+                    }
                     if (mode != Mode.RESUME) {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
@@ -371,6 +390,9 @@ final class StageStart {
                                         watermarkBoundsOf(partition).floor(hash),
                                         extents.get(partition).end())
                         : extents.get(partition).start();
+            case MIRROR ->
+                mirror.orElseThrow()
+                        .translate(partition, saved.at(partition, hash).offset());
             case SAID_TO_BE_OTHER -> extents.get(partition).start();
             case INTERNAL -> extents.get(partition).end();
         };

@@ -21,6 +21,7 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -40,7 +41,7 @@ final class Starts {
         JobTopology applyTo(JobTopology layout) {
             JobTopology result = layout;
             for (int stage = 0; stage < modes.size(); stage++) {
-                if (modes.get(stage) == StageStart.Mode.RESUME) {
+                if (modes.get(stage).goesOn()) {
                     result = result.with(
                             stage, layout.inputs().get(stage).state().withBacklogEnds(List.of()));
                 }
@@ -69,11 +70,16 @@ final class Starts {
         this.then = then;
     }
 
-    /** The job must have the savepoint's stages. */
+    /**
+     * The job must have the savepoint's stages.
+     *
+     * @param mirrors by the number of each stage that reads one
+     */
     static void find(
             LeaderContext context,
             Savepoint savepoint,
             Origin origin,
+            Map<Integer, MirrorOffsets> mirrors,
             JobTopology layout,
             List<Log.Extent> extents,
             Repeats repeats,
@@ -105,6 +111,8 @@ final class Starts {
             StageStart.Mode mode;
             if (stages.get(i).isInternal()) {
                 mode = StageStart.Mode.INTERNAL;
+            } else if (mirrors.containsKey(i)) {
+                mode = StageStart.Mode.MIRROR;
             } else if (origin.freshInput() && isOther.test(i)) {
                 mode = StageStart.Mode.OTHER_TOPIC;
             } else if (saidToBeOther && mayBeOther.test(i)) {
@@ -113,7 +121,8 @@ final class Starts {
                 mode = StageStart.Mode.RESUME;
             }
             List<Log.Extent> own = layout.partitionsOf(i).mapToObj(extents::get).toList();
-            starts.stages.add(new StageStart(savepoint, i, stages.get(i), layout, mode, own));
+            starts.stages.add(new StageStart(
+                    savepoint, i, stages.get(i), layout, mode, own, Optional.ofNullable(mirrors.get(i))));
         }
         Runnable place = () -> starts.checkRuns(() -> starts.place(0));
         starts.check(

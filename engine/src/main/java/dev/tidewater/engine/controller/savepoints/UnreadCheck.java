@@ -51,7 +51,7 @@ final class UnreadCheck {
                 && switch (start.mode()) {
                     case RESUME, SAID_TO_BE_OTHER -> true;
                     case OTHER_TOPIC -> judgesTime;
-                    case INTERNAL -> false;
+                    case INTERNAL, MIRROR -> false;
                 };
     }
 

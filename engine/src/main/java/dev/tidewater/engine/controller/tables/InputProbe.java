@@ -3,7 +3,10 @@ package dev.tidewater.engine.controller.tables;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Obstacle;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.JobTopology;
 import java.util.List;
 import java.util.OptionalInt;
@@ -57,23 +60,58 @@ public final class InputProbe {
                 prepared -> prepare(prepared, extents, startsAfresh.and(stage -> stage > number), then));
     }
 
+    /** For a stage that is added to a running job, where no controller but the leader may put files in the store. */
+    public static void prepareAdded(
+            Ports ports,
+            Obstacle obstacle,
+            Stage<?, ?> stage,
+            List<Partition> partitions,
+            List<Log.Extent> extents,
+            Consumer<String> onRefused,
+            Runnable then) {
+        sample(ports, obstacle, stage, partitions, extents, onRefused, sample -> {
+            if (stage.readsTable() && sample.showsGrowth(stage.partitioner())) {
+                onRefused.accept(
+                        "topic " + stage.input()
+                                + " has gained partitions, and only a new job can load such a table. Write its rows to a new topic, and read that");
+            } else {
+                then.run();
+            }
+        });
+    }
+
     private void probe(JobTopology topology, int number, List<Log.Extent> extents, Consumer<JobTopology> then) {
         Stage<?, ?> stage = context.job().stages().get(number);
+        List<Partition> partitions =
+                topology.partitionsOf(number).mapToObj(topology::source).toList();
+        sample(context.ports(), context.obstacle(), stage, partitions, extents, onRefused, sample -> {
+            if (stage.readsTable()) {
+                tables.prepare(topology, number, extents, sample, then);
+            } else {
+                then.accept(topology);
+            }
+        });
+    }
+
+    private static void sample(
+            Ports ports,
+            Obstacle obstacle,
+            Stage<?, ?> stage,
+            List<Partition> partitions,
+            List<Log.Extent> extents,
+            Consumer<String> onRefused,
+            Consumer<KeySample> then) {
         Consumer<KeySample> judge = sample -> sample.betterThan(stage.partitioner())
-                .ifPresentOrElse(better -> onRefused.accept(describe(stage, sample, better)), () -> {
-                    if (stage.readsTable()) {
-                        tables.prepare(topology, number, extents, sample, then);
-                    } else {
-                        then.accept(topology);
-                    }
-                });
+                .ifPresentOrElse(
+                        better -> onRefused.accept(describe(stage, sample, better)), () -> then.accept(sample));
         if (stage.partitioner() == Partitioner.NONE || extents.size() == 1) {
             judge.accept(new KeySample(extents.size(), List.of()));
             return;
         }
         KeySample.take(
-                context,
-                topology.partitionsOf(number).mapToObj(topology::source).toList(),
+                ports,
+                obstacle,
+                partitions,
                 extents,
                 stage.readsTable() ? KeySample.Effort.THOROUGH : KeySample.Effort.QUICK,
                 judge);

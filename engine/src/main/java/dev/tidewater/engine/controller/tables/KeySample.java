@@ -1,13 +1,14 @@
 package dev.tidewater.engine.controller.tables;
 
 import dev.tidewater.api.Partitioner;
-import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Obstacle;
 import dev.tidewater.engine.keyspace.EarlierCounts;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.MisplacedKeys;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.nio.ByteBuffer;
@@ -84,16 +85,18 @@ record KeySample(int partitions, List<Key> keys) {
 
     /** @param extents one for each of the partitions */
     static void take(
-            LeaderContext context,
+            Ports ports,
+            Obstacle obstacle,
             List<Partition> partitions,
             List<Log.Extent> extents,
             Effort effort,
             Consumer<KeySample> then) {
-        new Sampling(context, partitions, extents, effort, then).begin(0);
+        new Sampling(ports, obstacle, partitions, extents, effort, then).begin(0);
     }
 
     private static final class Sampling {
-        private final LeaderContext context;
+        private final Ports ports;
+        private final Obstacle obstacle;
         private final List<Partition> partitions;
         private final List<Log.Extent> extents;
         private final Effort effort;
@@ -106,17 +109,19 @@ record KeySample(int partitions, List<Key> keys) {
         private int retries;
 
         Sampling(
-                LeaderContext context,
+                Ports ports,
+                Obstacle obstacle,
                 List<Partition> partitions,
                 List<Log.Extent> extents,
                 Effort effort,
                 Consumer<KeySample> then) {
-            this.context = context;
+            this.ports = ports;
+            this.obstacle = obstacle;
             this.partitions = partitions;
             this.extents = extents;
             this.effort = effort;
             this.then = then;
-            this.backoff = new Backoff(context.ports().loop());
+            this.backoff = new Backoff(ports.loop());
         }
 
         void begin(int from) {
@@ -134,7 +139,7 @@ record KeySample(int partitions, List<Key> keys) {
 
         /** It waits neither for an open transaction nor for damage to be mended, since the job reports those once it runs. */
         private void read(int index, long offset) {
-            Log log = context.ports().log();
+            Log log = ports.log();
             Partition partition = partitions.get(index);
             log.read(partition, offset, READ_BYTES, result -> {
                 switch (result) {
@@ -151,13 +156,12 @@ record KeySample(int partitions, List<Key> keys) {
                     case Result.Failed<Records> failed
                     when failed.fault() == Result.Fault.TRIMMED && spendRetry() ->
                         backoff.<Log.Extent>persist(
-                                answer ->
-                                        log.extent(partition, context.obstacle().watching("create the job", answer)),
+                                answer -> log.extent(partition, obstacle.watching("create the job", answer)),
                                 extent -> read(index, extent.start()));
                     case Result.Failed<Records> failed
                     when (failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.REFUSED)
                             && spendRetry() -> {
-                        context.obstacle().noteIfFailed("read the first records of " + partition, failed);
+                        obstacle.noteIfFailed("read the first records of " + partition, failed);
                         backoff.retry(failed.detail(), () -> read(index, offset));
                     }
                     case Result.Failed<Records> _ -> begin(index + 1);

@@ -39,7 +39,7 @@ public final class Preloads {
     /** Each file as the only layer of a checkpoint, which is how the collector and the audit know what the store must have. */
     public static List<Checkpoint> asRoots(JobTopology topology) {
         List<Checkpoint> roots = new ArrayList<>();
-        for (int partition = 0; partition < topology.inputPartitions(); partition++) {
+        for (int partition : topology.ids().all().toArray()) {
             Range range = Range.whole(partition);
             topology.preloadOf(partition)
                     .flatMap(TableLoad.Preload::file)

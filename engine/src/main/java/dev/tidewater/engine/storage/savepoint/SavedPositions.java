@@ -52,6 +52,15 @@ public final class SavedPositions {
         return partition < partitions() && offset < at(partition, hash).offset();
     }
 
+    /** All the offsets at which some keys go on, ascending. */
+    public List<Long> offsetsIn(int partition) {
+        return segmentsOf(partition).stream()
+                .map(SlicePosition::offset)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** The first offset that some key has not passed. */
     public long firstUnread(int partition) {
         return partition < partitions()

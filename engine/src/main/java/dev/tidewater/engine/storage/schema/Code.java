@@ -11,20 +11,26 @@ import java.util.List;
  * @param outputs the topics that it writes
  * @param examples those of its codecs
  * @param withoutExamples where it has a hand-written codec that gives none
+ * @param graphVersion what an operator has called its graph, or 0. One above the job's asks for a change to that graph
  */
 public record Code(
         @Field(1) String build,
         @Field(2) JobSchema schema,
         @Field(3) List<String> outputs,
         @Field(240) List<CodecExample> examples,
-        @Field(241) List<CodecPrint.Place> withoutExamples) {
+        @Field(241) List<CodecPrint.Place> withoutExamples,
+        @Field(value = 420, optional = true) int graphVersion) {
     public Code(String build, JobSchema schema, List<String> outputs) {
-        this(build, schema, outputs, List.of(), List.of());
+        this(build, schema, outputs, List.of(), List.of(), 0);
+    }
+
+    public Code withGraphVersion(int version) {
+        return new Code(build, schema, outputs, examples, withoutExamples, version);
     }
 
     /** @param names see {@link JobSchema#sameFields} */
     public Code withSameFields(List<String> names) {
-        return new Code(build, schema.withSameFields(names), outputs, examples, withoutExamples);
+        return new Code(build, schema.withSameFields(names), outputs, examples, withoutExamples, graphVersion);
     }
 
     /** @param abandoned the names of state that earlier code declared, and that an operator has said may be left unread */
@@ -34,6 +40,6 @@ public record Code(
 
     public static Code of(Job job, String build, JobSchema schema) {
         ExampleValues values = new ExampleValues(job);
-        return new Code(build, schema, job.outputTopics(), values.written(), values.lacking());
+        return new Code(build, schema, job.outputTopics(), values.written(), values.lacking(), 0);
     }
 }

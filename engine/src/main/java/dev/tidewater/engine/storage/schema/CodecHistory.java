@@ -29,6 +29,16 @@ public record CodecHistory(
                 .withExamples(code.examples());
     }
 
+    /** Without the examples of stages that a graph no longer has. */
+    public CodecHistory carriedOverTo(JobSchema heir) {
+        return new CodecHistory(
+                builds,
+                examples.stream()
+                        .filter(example ->
+                                heir.stageNamed(example.place().stage()).isPresent())
+                        .toList());
+    }
+
     public CodecHistory withExamples(List<CodecExample> more) {
         List<CodecExample> all = new ArrayList<>(examples);
         for (CodecExample example : more) {

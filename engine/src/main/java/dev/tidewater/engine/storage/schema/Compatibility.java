@@ -117,7 +117,7 @@ public final class Compatibility {
         if (!reader.wiring().equals(writer.wiring())) {
             return Optional.of(
                     reader.wiring().equals(writer.withTimers().wiring())
-                            ? "would be the first with onTimer(...), a time to live, a window or a process(...) there, and a running stage cannot gain timers; start a new job from a savepoint"
+                            ? "would be the first with onTimer(...), a time to live, a window or a process(...) there"
                             : reader.wiring() + ", but the state is that of one which " + writer.wiring());
         }
         if (!JobSchema.areAlike(reader.sides(), writer.sides())) {

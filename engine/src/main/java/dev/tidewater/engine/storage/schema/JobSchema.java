@@ -309,6 +309,34 @@ public record JobSchema(
                 prints);
     }
 
+    /**
+     * This as the past of another graph. Stages are matched by name, and a new one has no state. No record is in flight when a graph
+     * changes, so every internal topic holds only what the heir writes.
+     */
+    public JobSchema carriedOverTo(JobSchema heir) {
+        List<StageSchema> carried = heir.stages.stream()
+                .map(next -> {
+                    Optional<StageSchema> was = stageNamed(next.name());
+                    return new StageSchema(
+                            next.name(),
+                            next.wiring(),
+                            was.orElse(next).keyFormat(),
+                            next.records(),
+                            was.map(StageSchema::states).orElse(List.of()),
+                            was.orElse(next).keyFields(),
+                            next.sides());
+                })
+                .toList();
+        List<CodecPrint> kept = prints.stream()
+                .filter(print -> heir.stageNamed(print.place().stage()).isPresent())
+                .toList();
+        return new JobSchema(carried, abandoned, namesLostFields, sameFields, kept);
+    }
+
+    Optional<StageSchema> stageNamed(String name) {
+        return stages.stream().filter(stage -> stage.name().equals(name)).findFirst();
+    }
+
     /** How a stage divides its keys among partitions, unless it reads an internal topic. */
     public Optional<String> partitionerOf(String name) {
         return sourceOf(name).map(source -> source.group(2));
@@ -338,7 +366,7 @@ public record JobSchema(
                 .anyMatch(declared -> declared.name().equals(state));
     }
 
-    private boolean hasTimersIn(String name) {
+    boolean hasTimersIn(String name) {
         return stages.stream()
                 .anyMatch(stage -> stage.name().equals(name) && stage.wiring().endsWith(WITH_TIMERS));
     }

@@ -66,10 +66,13 @@ public final class Vouching {
         return needed.size() < 2
                 ? ""
                 : needed.stream()
-                        .map(word -> " --same-fields "
-                                + (word.matches("[\\w.:/-]+") ? word : "'" + word.replace("'", "'\\''") + "'"))
+                        .map(word -> " --same-fields " + forShell(word))
                         .collect(Collectors.joining(
                                 "", ". Others need that word too. If it holds for all, run the same command with", ""));
+    }
+
+    static String forShell(String word) {
+        return word.matches("[\\w.:/-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }
 
     private static List<String> possibleWords(Code code) {

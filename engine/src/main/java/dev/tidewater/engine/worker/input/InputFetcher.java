@@ -311,7 +311,9 @@ public final class InputFetcher {
         if (!sampling) {
             sampling = true;
             // Always the same one, or a spare would end up with connections to every broker.
-            sampled = sampled >= 0 ? sampled : ports.random().nextInt(layout.inputPartitions());
+            sampled = sampled >= 0
+                    ? sampled
+                    : layout.ids().all().toArray()[ports.random().nextInt(layout.inputPartitions())];
             Partition partition = layout.locate(sampled);
             ports.log()
                     .estimateExtent(partition, extent -> sample(partition, extent.map(Log.Extent::end), SAMPLE_READS));

@@ -88,6 +88,8 @@ public final class OwnershipChecker {
                 journalInUse = true;
             }
             case ControlEvent.Restored restored -> restored.starts().forEach(this::startFrom);
+            // The ranges of a dropped stage stay as they were, and no plan may touch them again.
+            case ControlEvent.GraphChanged changed -> changed.starts().forEach(this::startFrom);
             case ControlEvent.Planned planned -> plan(planned);
             case ControlEvent.Closed(Checkpoint closing) -> close(closing);
             case ControlEvent.Retired(Epoch epoch) -> tenure(epoch).retired = true;

@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.storage.Site;
@@ -58,7 +59,11 @@ public final class Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
 
     /** @param onUnfit is told why the worker gave up with an error, before its machine is switched off */
-    public record Build(Job job, String name, Consumer<String> onUnfit) {}
+    public record Build(Job job, String name, Consumer<String> onUnfit, Orders orders) {
+        public Build(Job job, String name, Consumer<String> onUnfit) {
+            this(job, name, onUnfit, Orders.NONE);
+        }
+    }
 
     private final World world;
     private final Scenario scenario;
@@ -84,6 +89,7 @@ public final class Cluster {
     private Optional<Settings> workerSettings = Optional.empty();
     private Supplier<Build> builds;
     private Job controllersJob;
+    private Optional<Function<Machine, Build>> buildOfEach = Optional.empty();
     private Optional<Origin> origin = Optional.empty();
     private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
     private Site site = Site.UNNAMED;
@@ -162,8 +168,8 @@ public final class Cluster {
         Ports ports = tap.apply(
                 machine, ports(machine, machine.workerId() == null ? overheard(machine, endpoint) : endpoint));
         String id = machine.workerId();
-        Build build = builds.get();
-        Job controllersCode = controllersJob;
+        Build build = buildOfEach.map(of -> of.apply(machine)).orElseGet(builds);
+        Job controllersCode = buildOfEach.isPresent() ? build.job() : controllersJob;
         machine.loop().runAfter(world.dice().uniform(0, 30 * Timeline.MILLIS), () -> {
             machine.client(
                     id == null
@@ -178,6 +184,7 @@ public final class Cluster {
                                             site,
                                             levels.ofController(machine))
                                     .takingSavepoints(savepointSchedule)
+                                    .following(build.orders())
                                     .client()
                             : startWorker(machine, id, ports, build));
         });
@@ -245,17 +252,20 @@ public final class Cluster {
                 exit);
         AtomicBoolean hasServed = new AtomicBoolean();
         worker.whenGranted(() -> hasServed.set(true));
-        worker.introduce(Code.of(build.job(), build.name(), List.of()), why -> {
-            if (hasServed.get()) {
-                throw new Violation("P5", machine + " had been at work, and gave up with an error: " + why);
-            }
-            if (world.levelChange() == LevelChange.ROLLOUT && Rollout.isRefusalOfOlderBuild(why)) {
-                loop.run(() -> restart(machine));
-                return;
-            }
-            build.onUnfit().accept(why);
-            loop.run(machine::retire);
-        });
+        worker.introduce(
+                Code.of(build.job(), build.name(), List.of())
+                        .withGraphVersion(build.orders().graphVersion()),
+                why -> {
+                    if (hasServed.get()) {
+                        throw new Violation("P5", machine + " had been at work, and gave up with an error: " + why);
+                    }
+                    if (world.levelChange() == LevelChange.ROLLOUT && Rollout.isRefusalOfOlderBuild(why)) {
+                        loop.run(() -> restart(machine));
+                        return;
+                    }
+                    build.onUnfit().accept(why);
+                    loop.run(machine::retire);
+                });
         machine.worker(worker);
         onWorkerStart.accept(machine, worker);
         worker.warmWhen(() -> world.timeline().now() >= warmNanos);
@@ -330,6 +340,12 @@ public final class Cluster {
      */
     public void deploy(Supplier<Build> newBuilds, BiConsumer<String, String> refusals) {
         builds = newBuilds;
+        onRefusal = refusals;
+    }
+
+    /** As {@link #deploy}, for workers and controllers alike, each with code of its own. */
+    public void deployEach(Function<Machine, Build> newBuilds, BiConsumer<String, String> refusals) {
+        buildOfEach = Optional.of(newBuilds);
         onRefusal = refusals;
     }
 

@@ -88,6 +88,11 @@ public final class Machine {
         kill();
     }
 
+    /** Lets it be booted again. */
+    public void recommission() {
+        retired = false;
+    }
+
     public boolean retired() {
         return retired;
     }

@@ -1,0 +1,219 @@
+package dev.tidewater.adapters.kafka;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/**
+ * Finds the offset in a mirror that stands for an offset in its original, by comparing their records. MirrorMaker's own translations
+ * may be lower than the true ones, and a job that started there would count records twice.
+ *
+ * <p>A mirror keeps timestamps, so the first record of a given time or later is the same record in both. From there the two are read
+ * side by side, which also tells equal records apart. Every method blocks.
+ */
+public final class MirrorTranslator implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** Markers of transactions and aborted records can lie before an offset, so the search for a record there widens from this. */
+    private static final int FIRST_LOOK_BACK = 16;
+
+    private final Reader original;
+    private final Reader mirror;
+
+    /** Takes the settings of Kafka's own consumer. */
+    public MirrorTranslator(Map<String, String> originalConfig, Map<String, String> mirrorConfig) {
+        this.original = new Reader(originalConfig);
+        this.mirror = new Reader(mirrorConfig);
+    }
+
+    /** @throws IOException with what to do, if the two do not show where that offset is */
+    public long translate(String topic, String mirrorTopic, int partition, long offset) throws IOException {
+        try {
+            original.open(new TopicPartition(topic, partition));
+            mirror.open(new TopicPartition(mirrorTopic, partition));
+            return translate(offset);
+        } catch (KafkaException e) {
+            throw new IOException(
+                    "cannot compare " + topic + " with its mirror " + mirrorTopic + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        original.consumer.close();
+        mirror.consumer.close();
+    }
+
+    private long translate(long offset) throws IOException {
+        Optional<ConsumerRecord<byte[], byte[]>> last = lastBefore(offset);
+        if (last.isEmpty()) {
+            return beginningOfMirror(offset);
+        }
+        long millis = last.get().timestamp();
+        original.seek(original.firstSince(millis));
+        mirror.seek(mirror.firstSince(millis));
+        while (true) {
+            ConsumerRecord<byte[], byte[]> read = original.nextBefore(offset)
+                    .orElseThrow(
+                            () -> new IOException(original.partition + " has changed while it was read; try again"));
+            ConsumerRecord<byte[], byte[]> copy =
+                    mirror.nextBefore(Long.MAX_VALUE).orElseThrow();
+            if (!areAlike(read, copy)) {
+                throw new IOException(
+                        ("offset %d of %s is not the record at offset %d of its mirror %s. The mirror may have repeated or lost records there, or have other"
+                                        + " timestamps, or compaction may have cleaned one of the two. Translate a newer savepoint")
+                                .formatted(read.offset(), original.partition, copy.offset(), mirror.partition));
+            }
+            if (read.offset() == last.get().offset()) {
+                return copy.offset() + 1;
+            }
+        }
+    }
+
+    /** Nothing before the offset is left to compare. The mirror may have kept older records, and those have been read. */
+    private long beginningOfMirror(long offset) throws IOException {
+        if (offset == 0 && mirror.start() == 0) {
+            return 0;
+        }
+        if (offset < original.start()) {
+            throw new IOException(
+                    "%s no longer has offset %d. Translate a newer savepoint".formatted(original.partition, offset));
+        }
+        original.seek(offset);
+        Optional<ConsumerRecord<byte[], byte[]>> first = original.nextBefore(original.end());
+        if (first.isEmpty()) {
+            if (mirror.start() == mirror.end()) {
+                return mirror.end();
+            }
+            throw new IOException(
+                    "%s is empty and its mirror is not, so nothing shows whether the mirror has all that was read. Translate again when it has a record"
+                            .formatted(original.partition));
+        }
+        mirror.seek(mirror.firstSince(first.get().timestamp()));
+        ConsumerRecord<byte[], byte[]> copy = mirror.nextBefore(Long.MAX_VALUE).orElseThrow();
+        if (!areAlike(first.get(), copy)) {
+            throw new IOException(
+                    "the first record of %s is not the first of its time in the mirror %s. Translate a newer savepoint"
+                            .formatted(original.partition, mirror.partition));
+        }
+        return copy.offset();
+    }
+
+    private Optional<ConsumerRecord<byte[], byte[]>> lastBefore(long offset) throws IOException {
+        long start = original.start();
+        if (offset > original.end()) {
+            throw new IOException("%s ends before offset %d; check that --bootstrap is the Kafka that the job has read"
+                    .formatted(original.partition, offset));
+        }
+        Optional<ConsumerRecord<byte[], byte[]>> last = Optional.empty();
+        for (long from = offset, step = FIRST_LOOK_BACK; last.isEmpty() && from > start; step *= 8) {
+            long until = from;
+            from = Math.max(start, from - step);
+            original.seek(from);
+            for (var next = original.nextBefore(until); next.isPresent(); next = original.nextBefore(until)) {
+                last = next;
+            }
+        }
+        return last;
+    }
+
+    private static boolean areAlike(ConsumerRecord<byte[], byte[]> one, ConsumerRecord<byte[], byte[]> other) {
+        return one.timestamp() == other.timestamp()
+                && Arrays.equals(one.key(), other.key())
+                && Arrays.equals(one.value(), other.value());
+    }
+
+    /** Reads the committed records of one partition at a time. */
+    private static final class Reader {
+        private final KafkaConsumer<byte[], byte[]> consumer;
+        private final Deque<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
+        private TopicPartition partition = new TopicPartition("", 0);
+
+        Reader(Map<String, String> clientConfig) {
+            Map<String, Object> config = new HashMap<>(clientConfig);
+            config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+            config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+            config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+            config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+            // A fetch that waits at the end of one partition would hold up the next.
+            config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
+            config.putIfAbsent(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) PATIENCE.toMillis());
+            try {
+                this.consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+            } catch (KafkaException e) {
+                throw KafkaSetupException.badConfig(e);
+            }
+        }
+
+        void open(TopicPartition next) throws IOException {
+            if (consumer.partitionsFor(next.topic()).size() <= next.partition()) {
+                throw new IOException("there is no partition " + next
+                        + ". Check the addresses, and give --prefix if the mirror's topics have one");
+            }
+            partition = next;
+            consumer.assign(List.of(next));
+        }
+
+        long start() {
+            return Objects.requireNonNull(
+                    consumer.beginningOffsets(List.of(partition)).get(partition));
+        }
+
+        long end() {
+            return Objects.requireNonNull(
+                    consumer.endOffsets(List.of(partition)).get(partition));
+        }
+
+        void seek(long offset) {
+            fetched.clear();
+            consumer.seek(partition, offset);
+        }
+
+        /** Waits for a mirror that is behind. */
+        long firstSince(long millis) throws IOException {
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+            while (true) {
+                OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, millis)))
+                        .get(partition);
+                if (found != null) {
+                    return found.offset();
+                }
+                seek(end());
+                fetch(deadlineNanos);
+            }
+        }
+
+        /** Empty only if no record is left before the offset. */
+        Optional<ConsumerRecord<byte[], byte[]>> nextBefore(long offset) throws IOException {
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+            while (fetched.isEmpty() && consumer.position(partition) < offset) {
+                fetch(deadlineNanos);
+            }
+            return Optional.ofNullable(fetched.poll()).filter(record -> record.offset() < offset);
+        }
+
+        private void fetch(long deadlineNanos) throws IOException {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException(
+                        "%s has not given the records that the savepoint has read within %d s. Try again when the mirror has caught up"
+                                .formatted(partition, PATIENCE.toSeconds()));
+            }
+            fetched.addAll(consumer.poll(POLL).records(partition));
+        }
+    }
+}

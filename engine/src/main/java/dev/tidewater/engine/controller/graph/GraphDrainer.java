@@ -1,0 +1,285 @@
+package dev.tidewater.engine.controller.graph;
+
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.LoggedGraph;
+import dev.tidewater.engine.controller.log.SchemaHistory;
+import dev.tidewater.engine.controller.membership.GraphLobby;
+import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.savepoints.Cut;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The side of a graph change that has the old code. Once all that the new graph needs is waiting, it stops the stages one after
+ * another, each when it has read all that was sent to it. It lets the job go on if anything fails. {@link LoggedGraph} has the steps.
+ */
+public final class GraphDrainer {
+    private static final Logger LOG = LoggerFactory.getLogger(GraphDrainer.class);
+
+    /** The pause after a drain that was called off begins at this many failure timeouts, and doubles. */
+    private static final int TIMEOUTS_BETWEEN_ATTEMPTS = 2;
+
+    private static final int MOST_DOUBLINGS = 5;
+
+    private record Heard(Message.GraphOffer offer, long nanos) {}
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final HeartbeatTracker roster;
+    private final GraphLobby lobby;
+    private final Map<Long, Heard> offers = new TreeMap<>();
+
+    private SchemaHistory vettedAgainst;
+    private boolean rehearsing;
+    private int callOffs;
+    private String lastFailure = "";
+    private long nextAttemptNanos;
+
+    public GraphDrainer(LeaderContext context, HeartbeatTracker roster, GraphLobby lobby) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.lobby = lobby;
+        this.vettedAgainst = state.provenance();
+        this.nextAttemptNanos = context.nanos();
+    }
+
+    public void onOffer(Message.GraphOffer offer) {
+        if (offer.version() > state.layout().graphVersion()) {
+            offers.put(offer.nonce(), new Heard(offer, context.nanos()));
+        }
+    }
+
+    public void tick() {
+        offers.values().removeIf(heard -> context.nanos() - heard.nanos() > context.failureTimeoutNanos());
+        if (!vettedAgainst.equals(state.provenance())) {
+            vettedAgainst = state.provenance();
+            lobby.vetAgain();
+        }
+        Optional<LoggedGraph.Drain> drain = state.graph().drain();
+        if (drain.isPresent()) {
+            hindranceTo(drain.get().offer()).ifPresent(this::callOff);
+        } else if (!rehearsing && context.nanos() >= nextAttemptNanos) {
+            offers.keySet().stream()
+                    .filter(offer -> hindranceTo(offer).isEmpty())
+                    .findFirst()
+                    .ifPresent(this::rehearse);
+        }
+    }
+
+    public List<Problem> problems() {
+        String job = context.topics().job();
+        if (state.graph().drain().isPresent()
+                || state.tenures().stream()
+                        .anyMatch(tenure -> tenure.isCurrent() && state.isOfFormerGraph(tenure.owner()))) {
+            return List.of(
+                    UpgradeProblem.GRAPH_CHANGING.of(
+                            job,
+                            state.graph().drain().isPresent()
+                                    ? "the job is paused while its graph changes. It goes on by itself, with the new graph or the old"
+                                    : "the job's graph has changed, and it is paused until workers with the new code have joined. If none is running, start them"));
+        }
+        if (offers.isEmpty()) {
+            return lobby.waiting().values().stream()
+                    .limit(1)
+                    .map(code -> UpgradeProblem.GRAPH_CHANGE_WAITING.of(job, withoutOffer(code.graphVersion())))
+                    .toList();
+        }
+        return offers.values().stream()
+                .map(heard -> problemOf(heard.offer()))
+                .distinct()
+                .toList();
+    }
+
+    private String withoutOffer(int version) {
+        String passed = "the workers %s have passed their checks for graph %d, and wait. "
+                .formatted(lobby.waiting().keySet(), version);
+        return passed
+                + (state.layout().has(Feature.GRAPH_CHANGES)
+                        ? "Start a controller with their code and --graph-version " + version
+                        : "A graph can change only at feature level %d; run 'tidewater raise-feature-level --yes'"
+                                .formatted(Feature.GRAPH_CHANGES.level()));
+    }
+
+    private Problem problemOf(Message.GraphOffer offer) {
+        boolean isRefused = offer.hindrance()
+                .filter(problem -> problem.is(UpgradeProblem.GRAPH_CHANGE_REFUSED))
+                .isPresent();
+        String why = hindranceTo(offer.nonce())
+                .orElse(
+                        lastFailure.isEmpty()
+                                ? "the later stages have yet to show that they keep up"
+                                : "its last attempt failed because " + lastFailure + ". It tries again");
+        return (isRefused ? UpgradeProblem.GRAPH_CHANGE_REFUSED : UpgradeProblem.GRAPH_CHANGE_WAITING)
+                .of(
+                        context.topics().job(),
+                        "graph %d, which %s, %s: %s"
+                                .formatted(
+                                        offer.version(),
+                                        offer.change(),
+                                        isRefused ? "was refused" : "is waiting",
+                                        why));
+    }
+
+    private Optional<String> hindranceTo(long nonce) {
+        Heard heard = offers.get(nonce);
+        if (heard == null) {
+            return Optional.of("the controller with the new code has gone silent");
+        }
+        return heard.offer()
+                .hindrance()
+                .map(Problem::text)
+                .or(this::hindranceInJob)
+                .or(() -> lackOfWorkers(heard.offer()));
+    }
+
+    private Optional<String> hindranceInJob() {
+        if (state.stop().filter(stop -> stop.stages() > 0).isPresent()) {
+            return Optional.of("the job is stopped at a savepoint");
+        }
+        if (state.savingUnderWay().isPresent()) {
+            return Optional.of("a savepoint is being taken");
+        }
+        if (state.members().stream().anyMatch(member -> state.isOfFormerGraph(member.term()))) {
+            return Optional.of("the workers of the graph before have yet to leave");
+        }
+        if (state.remedies().standing().stream().anyMatch(applied -> applied.remedy() instanceof Remedy.SkipRecord)) {
+            return Optional.of("a skip-record order has yet to take effect");
+        }
+        return Optional.empty();
+    }
+
+    /** A worker whose id is taken could not join until the old one had left, and that waits for it. */
+    private Optional<String> lackOfWorkers(Message.GraphOffer offer) {
+        Map<String, Code> waiting = lobby.waiting();
+        state.members().forEach(member -> waiting.remove(member.id()));
+        long ready = waiting.values().stream()
+                .filter(code -> code.build().equals(offer.build()))
+                .count();
+        int wanted = Math.max(1, state.plan().wantedWorkers());
+        return ready >= wanted
+                ? Optional.empty()
+                : Optional.of(
+                        "%d of %d workers with its code are here. Start %d more with ids of their own and --graph-version %d"
+                                .formatted(ready, wanted, wanted - ready, offer.version()));
+    }
+
+    /** A job whose later stages are far behind is not paused at all. */
+    private void rehearse(long offer) {
+        rehearsing = true;
+        Cut.rehearse(context, roster, timeout(), result -> {
+            rehearsing = false;
+            if (result instanceof Result.Failed<List<Checkpoint>> failed) {
+                lastFailure = failed.detail();
+                nextAttemptNanos = context.nanos() + context.failureTimeoutNanos() / 2;
+            } else if (hindranceTo(offer).isEmpty()) {
+                LOG.info("Stopping the job's stages, for a change of its graph");
+                SavepointId attempt = SavepointId.of(
+                        context.topics().job(), context.ports().random().nextLong());
+                // The first stage has no senders to wait for.
+                step(new LoggedGraph.Drain(offer, new Stop(attempt, 1, false), List.of()), List.of());
+            }
+        });
+    }
+
+    /** @param watermarks those of the stages that have been cut since they stopped */
+    private void step(LoggedGraph.Drain drain, List<Long> watermarks) {
+        context.decisions().decide(new ControlEvent.GraphDraining(Optional.of(drain)));
+        if (drain.isComplete()) {
+            context.decisions()
+                    .whenDurable(() -> context.ports()
+                            .loop()
+                            .schedule(
+                                    timeout().multipliedBy(2),
+                                    () -> ifStillAt(
+                                            drain,
+                                            () -> callOff("the controller with the new code did not take over"))));
+            return;
+        }
+        Stop stop = drain.stop();
+        context.decisions()
+                .whenDurable(() -> ifStillAt(
+                        drain,
+                        () -> Cut.nextStepOf(
+                                stop,
+                                context,
+                                roster,
+                                timeout(),
+                                result -> ifStillAt(drain, () -> {
+                                    switch (result) {
+                                        case Result.Failed<List<Checkpoint>> failed -> callOff(failed.detail());
+                                        case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) -> {
+                                            List<Long> all = Stream.concat(
+                                                            watermarks.stream(),
+                                                            Stream.of(highestWatermark(stop.stages() - 1, parts)))
+                                                    .toList();
+                                            step(
+                                                    stop.stages()
+                                                                    == state.layout()
+                                                                            .inputs()
+                                                                            .size()
+                                                            ? new LoggedGraph.Drain(
+                                                                    drain.offer(), stop.asFinal(List.of()), all)
+                                                            : new LoggedGraph.Drain(
+                                                                    drain.offer(), stop.withNextStage(), List.of()),
+                                                    all);
+                                        }
+                                    }
+                                }))));
+    }
+
+    private long highestWatermark(int stage, List<Checkpoint> parts) {
+        return parts.stream()
+                .filter(part -> state.layout().stageOf(part.range().partition()) == stage)
+                .flatMap(part -> part.segments().stream())
+                .mapToLong(SlicePosition::watermark)
+                .max()
+                .orElse(WatermarkRule.NONE);
+    }
+
+    private void ifStillAt(LoggedGraph.Drain drain, Runnable action) {
+        if (state.graph().drain().equals(Optional.of(drain))) {
+            action.run();
+        }
+    }
+
+    private void callOff(String why) {
+        LOG.warn("The job goes on with its present graph for now, since {}", why);
+        lastFailure = why;
+        nextAttemptNanos = context.nanos()
+                + (TIMEOUTS_BETWEEN_ATTEMPTS * context.failureTimeoutNanos() << Math.min(callOffs++, MOST_DOUBLINGS));
+        context.decisions().decide(new ControlEvent.GraphDraining(Optional.empty()));
+    }
+
+    /** For one step, which is a commit and its outputs. */
+    private Duration timeout() {
+        long slowestMillis = state.members().stream()
+                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .mapToLong(Report::commitTimeoutMillis)
+                .max()
+                .orElse(0);
+        return Duration.ofMillis(
+                Math.max(slowestMillis, context.settings().failureTimeout().toMillis()));
+    }
+}

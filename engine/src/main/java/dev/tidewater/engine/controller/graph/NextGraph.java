@@ -1,0 +1,94 @@
+package dev.tidewater.engine.controller.graph;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.starts.InputSurvey;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.ProducerTags;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.GraphDiff;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A graph that is ready to take the place of the job's. It lacks only what cannot be known until the job has stopped. */
+record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSurvey.Found fresh) {
+
+    /** @param state must have a complete drain */
+    ControlEvent.GraphChanged takeOver(ControlState state) {
+        JobTopology old = state.layout();
+        List<JobTopology.Input> inputs = new ArrayList<>();
+        List<Checkpoint> starts = new ArrayList<>();
+        int nextId = old.ids().count();
+        for (int stage = 0; stage < job.stages().size(); stage++) {
+            JobTopology.Input input = fresh.layout().inputs().get(stage);
+            int was = old.numberOf(input.stage());
+            if (was >= 0) {
+                inputs.add(keep(old.inputs().get(was), input).placedAt(old.partitionOf(was, 0), input.timers()));
+                continue;
+            }
+            inputs.add(input.placedAt(nextId, input.timers()));
+            long watermark = firstWatermarkOf(job.stages().get(stage), state);
+            for (long offset : fresh.layout()
+                    .partitionsOf(stage)
+                    .mapToLong(fresh.offsets()::get)
+                    .toArray()) {
+                Epoch epoch = new Epoch(state.nextEpoch() + starts.size());
+                starts.add(
+                        Checkpoint.empty(epoch, Range.whole(nextId++), offset).advancedTo(offset, watermark));
+            }
+        }
+        int droppedIds =
+                nextId - inputs.stream().mapToInt(JobTopology.Input::partitions).sum();
+        JobTopology layout = new JobTopology(
+                old.instance(),
+                inputs,
+                outputsAfter(old),
+                producerTagAfter(old),
+                old.featureLevel(),
+                old.createdMillis(),
+                Optional.of(new JobTopology.Graph(version, droppedIds)));
+        return new ControlEvent.GraphChanged(layout, starts, state.provenance().carriedOverTo(schema));
+    }
+
+    /** A stage that is at work does not wait for a new table. The join holds its records until the table has caught up. */
+    private static JobTopology.Input keep(JobTopology.Input old, JobTopology.Input fresh) {
+        return old.state().awaits().isEmpty()
+                ? old
+                : old.with(old.state().withAwaits(fresh.state().awaits()));
+    }
+
+    /** Events that would be late in a kept stage must be late at their source, which has a place for them. */
+    private long firstWatermarkOf(Stage<?, ?> stage, ControlState state) {
+        if (stage.eventTime() == null) {
+            return WatermarkRule.NONE;
+        }
+        List<Long> watermarks = state.graph().drain().orElseThrow().watermarks();
+        return diff.keptAfter(stage.name()).stream()
+                .mapToLong(kept -> watermarks.get(state.layout().numberOf(kept)))
+                .max()
+                .orElse(WatermarkRule.NONE);
+    }
+
+    /** An output keeps the number of partitions that its keys are spread over. */
+    private List<JobTopology.Topic> outputsAfter(JobTopology old) {
+        return fresh.layout().outputs().stream()
+                .map(output -> old.findOutput(output.name()).orElse(output))
+                .toList();
+    }
+
+    /** A job gets its tag with its first internal topic. */
+    private int producerTagAfter(JobTopology old) {
+        boolean hadNone = old.inputs().stream()
+                .noneMatch(input -> old.findOutput(input.topic()).isPresent());
+        return hadNone && job.stages().stream().anyMatch(Stage::isInternal)
+                ? ProducerTags.forJob(old.instance())
+                : old.producerTag();
+    }
+}

@@ -1,0 +1,6 @@
+/**
+ * Changes a running job's stages. A node holds one version of the job's code, so a change is made by two controllers: the leader drains
+ * and stops the old graph ({@link dev.tidewater.engine.controller.graph.GraphDrainer}), and one with the new code then takes over and logs
+ * the new graph ({@link dev.tidewater.engine.controller.graph.GraphOfferer}). What follows is an ordinary move, from the old workers to new ones.
+ */
+package dev.tidewater.engine.controller.graph;

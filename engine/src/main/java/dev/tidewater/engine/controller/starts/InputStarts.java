@@ -1,0 +1,46 @@
+package dev.tidewater.engine.controller.starts;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What an operator has said about where inputs start.
+ *
+ * @param forStreams goes for each input that is not named, except a table, which needs all its rows
+ */
+public record InputStarts(Map<String, StartAt> byTopic, Optional<StartAt> forStreams) {
+    public static final InputStarts NONE = new InputStarts(Map.of(), Optional.empty());
+
+    public Optional<StartAt> of(Stage<?, ?> stage) {
+        return stage.isInternal()
+                ? Optional.empty()
+                : Optional.ofNullable(byTopic.get(stage.input())).or(() -> forStreams.filter(_ -> !stage.readsTable()));
+    }
+
+    /** The inputs of a job that have been given a start. */
+    public Set<String> topicsIn(Job job) {
+        return job.stages().stream()
+                .filter(stage -> of(stage).isPresent())
+                .map(Stage::input)
+                .collect(Collectors.toSet());
+    }
+
+    /** Why it does not fit a job, if it does not. */
+    public Optional<String> obstacleIn(Job job) {
+        List<String> inputs = job.stages().stream()
+                .filter(stage -> !stage.isInternal())
+                .map(Stage::input)
+                .distinct()
+                .toList();
+        return byTopic.keySet().stream()
+                .filter(topic -> !inputs.contains(topic))
+                .sorted()
+                .findFirst()
+                .map(topic -> "--start names the topic %s, but the job's inputs are %s".formatted(topic, inputs));
+    }
+}

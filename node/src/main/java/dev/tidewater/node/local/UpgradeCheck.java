@@ -1,0 +1,51 @@
+package dev.tidewater.node.local;
+
+import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.GraphDiff;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.node.document.UpgradePreview;
+import dev.tidewater.node.security.KafkaAccess;
+import dev.tidewater.node.setup.LoadedJob;
+import dev.tidewater.node.setup.StageOptions;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** What the running code and the new code of a local cluster show of an upgrade, before any process is started for it. */
+record UpgradeCheck(Code running, LoadedJob next) {
+    UpgradePreview preview(KafkaAccess kafka) {
+        GraphDiff diff = diff();
+        GraphDiff.Parts parts = diff.parts(running.outputs());
+        StageOptions options = next.choice().inheritance().stageOptions();
+        Set<String> started = options.startsFor(next.job(), kafka).topicsIn(next.job());
+        JobSchema schema = next.code().schema();
+        Optional<String> refusal = diff.obstacle(options.drops(), started)
+                .or(() -> misplacedStart(options.startsFor(next.job(), kafka), diff))
+                .or(() -> Compatibility.ofState(schema, List.of(running.schema().carriedOverTo(schema))));
+        return new UpgradePreview(parts.kept(), parts.added(), parts.dropped(), diff.changesGraph(), refusal);
+    }
+
+    /** Whether the running code could not take over again from the new without a loss. */
+    boolean isOneWay() {
+        JobSchema old = running.schema();
+        return !diff().drops().isEmpty()
+                || Compatibility.ofState(old, List.of(old, next.code().schema().carriedOverTo(old)))
+                        .isPresent();
+    }
+
+    private Optional<String> misplacedStart(InputStarts starts, GraphDiff diff) {
+        return starts.byTopic().keySet().stream()
+                .filter(topic -> next.job().stages().stream()
+                        .noneMatch(stage -> stage.input().equals(topic) && !diff.isKept(stage.name())))
+                .findFirst()
+                .map(
+                        "the job reads %s already, and goes on from where it is. Give --start only for an input that is new"
+                                ::formatted);
+    }
+
+    private GraphDiff diff() {
+        return new GraphDiff(running.schema(), next.job());
+    }
+}
