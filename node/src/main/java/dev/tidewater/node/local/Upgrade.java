@@ -1,5 +1,6 @@
 package dev.tidewater.node.local;
 
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
@@ -96,7 +97,17 @@ final class Upgrade {
         starter.commit();
         progress.accept("The job has changed to the new graph.");
         await("the new workers to take over", PATIENCE, () -> status().running() && status().activeWorkers() > 0);
-        old.forEach(this::drain);
+        for (Member worker : old) {
+            // They are on their way out already, unless an interrupted upgrade has left some with the new code.
+            if (status().workersAndSpares().stream()
+                    .anyMatch(listed -> listed.pid() == worker.pid()
+                            && !listed.is(JobStatus.Role.LEAVING)
+                            && !listed.is(JobStatus.Role.FAILED))) {
+                drain(worker);
+            } else {
+                awaitExit(worker);
+            }
+        }
         while (starter.record().alive(Member.WORKER).size() < old.size()) {
             startWorker();
         }
@@ -277,11 +288,15 @@ final class Upgrade {
         return worker;
     }
 
-    /** A move takes as long as its state needs, so this has no deadline. Stopping it, or running it again, is safe. */
     private void drain(Member worker) {
         if (isListed(worker)) {
             job.get().repartition(new Repartition("drain", Optional.of(worker.id())));
         }
+        awaitExit(worker);
+    }
+
+    /** A move takes as long as its state needs, so this has no deadline. Stopping it, or running it again, is safe. */
+    private void awaitExit(Member worker) {
         Set<String> shown = new HashSet<>();
         while (!Poll.until(WARM_UP_PATIENCE, () -> !worker.isAlive() || !isListed(worker))) {
             starter.checkChildren();

@@ -83,7 +83,9 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
             batches.add(new Batch(module.getFileName() + ".unit", Kind.UNIT, module, unitTests));
         }
         int number = 1;
-        for (List<String> some : scripts.stream().gather(Gatherers.windowFixed(SCRIPTS_PER_BATCH)).toList()) {
+        for (List<String> some : scripts.stream()
+                .gather(Gatherers.windowFixed(SCRIPTS_PER_BATCH))
+                .toList()) {
             batches.add(new Batch(module.getFileName() + ".scripts-" + number++, Kind.SCRIPT, module, some));
         }
         return batches;

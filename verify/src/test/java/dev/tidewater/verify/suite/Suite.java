@@ -100,12 +100,11 @@ public final class Suite implements Callable<Integer> {
         }));
         boolean shared = lanes > 1 && batches.stream().anyMatch(batch -> batch.kind() != Kind.SEARCH);
         for (Batch batch : batches) {
-            ExecutorService executor =
-                    switch (batch.kind()) {
-                        case UNIT, PROCESSES -> ordinary;
-                        case SCRIPT -> scripts;
-                        case SEARCH -> searches;
-                    };
+            ExecutorService executor = switch (batch.kind()) {
+                case UNIT, PROCESSES -> ordinary;
+                case SCRIPT -> scripts;
+                case SEARCH -> searches;
+            };
             ProcessBuilder command = command(batch, scratch, shared && !executor.equals(ordinary));
             executor.execute(() -> run(batch, command, progress));
         }

@@ -88,7 +88,7 @@ class CompatibilityTest {
     void aStageMayGainTimersInANewJobButNeverLoseThem() {
         JobSchema timed = schemaOf(stage().onTimer((_, _, _) -> {}));
 
-        assertThat(obstacle(timed, keeping())).contains("from a savepoint");
+        assertThat(obstacle(timed, keeping())).contains("would be the first with onTimer");
         assertThat(obstacle(timed, keeping().inheritedBy(timed))).isEmpty();
         assertThat(obstacle(keeping(), timed.inheritedBy(keeping()))).contains("without onTimer");
     }

@@ -1,0 +1,124 @@
+package dev.tidewater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One job gains stages, an input, outputs and its first window under load, and loses them again. */
+class ChangingGraphIT {
+    private static final Pattern ADVICE = Pattern.compile("--(drop|abandon-state) (\\S+)");
+
+    @TempDir(cleanup = CleanupMode.NEVER)
+    Path directory;
+
+    @Test
+    void everyVisitCountsOnceThroughTwoChangesARescaleAndAKill() throws Exception {
+        Path jar = JobJar.write(directory.resolve("growing.jar"), Growing.class);
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.upCold("--jar", jar, "--workers=1", "--partitions=2", "--unflushed", "--worker-heap=256m")
+                    .succeeds();
+            StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+            try (Admin admin = kafka.admin();
+                    Visitors visitors = new Visitors(kafka)) {
+                leaveAGroupAtTheThirdOfFiveExtras(kafka, admin);
+                assertThat(cluster.run("upgrade", "--param=graph=large", "--dry-run")
+                                .succeeds())
+                        .contains(
+                                "kept     state count of stage visits",
+                                "new      stage again",
+                                "new      timers of stage visits",
+                                "Nothing has changed");
+                assertThat(admin.listTopics().names().get()).doesNotContain("recounts");
+
+                cluster.runCold("upgrade", "--param=graph=large", "--start=extras=group:old")
+                        .succeeds();
+                cluster.runCold("rescale", 2).succeeds();
+                await().atMost(Run.PATIENCE)
+                        .until(() -> !kafka.read("seconds").isEmpty()
+                                && kafka.read("copies").size() >= 3);
+                assertThat(Visitors.numbersIn(kafka, "copies")).isEqualTo(Map.of("extra", List.of(2L, 3L, 4L)));
+
+                upgradeAsAdvised(cluster, "--param=graph=timed");
+                assertThat(Visitors.numbersIn(kafka, "recounts"))
+                        .hasSize(Visitors.KEYS)
+                        .allSatisfy((_, numbers) -> assertThat(numbers)
+                                .isEqualTo(LongStream.rangeClosed(1, numbers.size())
+                                        .boxed()
+                                        .toList()));
+                admin.deleteTopics(List.of("extras", "copies", "recounts", "seconds", "tidewater.growing.to.again"))
+                        .all()
+                        .get();
+                cluster.kill(cluster.status().workers().getFirst().id());
+                cluster.run("rescale", 1).succeeds();
+
+                Visitors.awaitCounts(kafka, "counts", 1, visitors.stop());
+                cluster.awaitStatus(status -> status.health().healthy());
+                System.out.println("The longest pauses between results, in ms: " + longestPauses(kafka));
+            }
+        }
+    }
+
+    /** Adds to the command what each refusal says to give. */
+    private static void upgradeAsAdvised(TestCluster cluster, String change) {
+        List<String> arguments = new ArrayList<>(List.of(change));
+        Run run = cluster.runCold("upgrade", arguments.toArray());
+        assertThat(run.failsInOneLine()).contains("nothing was changed");
+        while (run.exitCode() != 0) {
+            cluster.awaitStatus(status -> status.health().healthy());
+            List<String> advised = ADVICE.matcher(run.output())
+                    .results()
+                    .map(option -> "--" + option.group(1) + "=" + option.group(2))
+                    .toList();
+            assertThat(advised).as(run.output()).isNotEmpty().noneMatch(arguments::contains);
+            arguments.addAll(advised);
+            run = cluster.runCold("upgrade", arguments.toArray());
+        }
+        assertThat(arguments).contains("--drop=again", "--drop=extras", "--drop=visits:timers");
+    }
+
+    private static void leaveAGroupAtTheThirdOfFiveExtras(StockKafka kafka, Admin admin) throws Exception {
+        admin.createTopics(List.of(new NewTopic("extras", 1, (short) 1))).all().get();
+        try (var producer = kafka.producer()) {
+            for (int i = 0; i < 5; i++) {
+                producer.send(new ProducerRecord<>(
+                                "extras",
+                                "extra".getBytes(UTF_8),
+                                String.valueOf(i).getBytes(UTF_8)))
+                        .get();
+            }
+        }
+        admin.alterConsumerGroupOffsets("old", Map.of(new TopicPartition("extras", 0), new OffsetAndMetadata(2)))
+                .all()
+                .get();
+    }
+
+    private static List<Long> longestPauses(StockKafka kafka) {
+        long[] stamps = kafka.read("counts").stream()
+                .mapToLong(ConsumerRecord::timestamp)
+                .sorted()
+                .toArray();
+        return IntStream.range(1, stamps.length)
+                .mapToObj(i -> stamps[i] - stamps[i - 1])
+                .sorted(Comparator.reverseOrder())
+                .limit(4)
+                .toList();
+    }
+}
