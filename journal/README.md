@@ -41,6 +41,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Watermarks, and stages](decisions/watermarks.md)
 - [Windows, joins and time to live](decisions/windows-and-joins.md)
 - [Savepoints](decisions/savepoints.md), and [upgrades](decisions/upgrades.md)
+- [Changing a running job's graph](decisions/changing-the-graph.md)
 - [Importing state](decisions/bulk-import.md)
 - [A test kit on the real engine](decisions/test-kit.md), and [a job in a jar](decisions/job-jars.md)
 - [Examples for hand-written codecs](decisions/codec-examples.md)

@@ -106,7 +106,9 @@ class ArchitectureTest {
         partUsesNoneOf("log", "membership|planning|savepoints|remedies|status").check(ENGINE);
         partUsesNoneOf("membership", "planning|savepoints|remedies|status").check(ENGINE);
         partUsesNoneOf("planning", "savepoints|status").check(ENGINE);
-        partUsesNoneOf("savepoints", "planning|status").check(ENGINE);
+        partUsesNoneOf("savepoints", "graph|planning|status").check(ENGINE);
+        partUsesNoneOf("starts", "graph|membership|planning|savepoints|remedies|status")
+                .check(ENGINE);
     }
 
     private static ArchRule partUsesNoneOf(String part, String others) {

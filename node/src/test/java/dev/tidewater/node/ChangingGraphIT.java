@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,11 +23,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One job gains stages, an input, outputs and its first window under load, and loses them again. */
+/** One job gains stages, inputs, outputs and its first window under load, and loses them again. */
 class ChangingGraphIT {
     private static final Pattern ADVICE = Pattern.compile("--(drop|abandon-state) (\\S+)");
 
-    @TempDir(cleanup = CleanupMode.NEVER)
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @Test
@@ -38,7 +39,7 @@ class ChangingGraphIT {
             StockKafka kafka = new StockKafka(cluster.status().bootstrap());
             try (Admin admin = kafka.admin();
                     Visitors visitors = new Visitors(kafka)) {
-                leaveAGroupAtTheThirdOfFiveExtras(kafka, admin);
+                fillTheNewInputs(kafka, admin);
                 assertThat(cluster.run("upgrade", "--param=graph=large", "--dry-run")
                                 .succeeds())
                         .contains(
@@ -48,13 +49,18 @@ class ChangingGraphIT {
                                 "Nothing has changed");
                 assertThat(admin.listTopics().names().get()).doesNotContain("recounts");
 
-                cluster.runCold("upgrade", "--param=graph=large", "--start=extras=group:old")
+                cluster.runCold(
+                                "upgrade",
+                                "--param=graph=large",
+                                "--start=extras=group:old",
+                                "--start=" + Instant.ofEpochSecond(3))
                         .succeeds();
                 cluster.runCold("rescale", 2).succeeds();
                 await().atMost(Run.PATIENCE)
                         .until(() -> !kafka.read("seconds").isEmpty()
-                                && kafka.read("copies").size() >= 3);
-                assertThat(Visitors.numbersIn(kafka, "copies")).isEqualTo(Map.of("extra", List.of(2L, 3L, 4L)));
+                                && kafka.read("copies").size() >= 5);
+                assertThat(Visitors.numbersIn(kafka, "copies"))
+                        .isEqualTo(Map.of("extras", List.of(2L, 3L, 4L), "recent", List.of(3L, 4L)));
 
                 upgradeAsAdvised(cluster, "--param=graph=timed");
                 assertThat(Visitors.numbersIn(kafka, "recounts"))
@@ -63,7 +69,8 @@ class ChangingGraphIT {
                                 .isEqualTo(LongStream.rangeClosed(1, numbers.size())
                                         .boxed()
                                         .toList()));
-                admin.deleteTopics(List.of("extras", "copies", "recounts", "seconds", "tidewater.growing.to.again"))
+                admin.deleteTopics(List.of(
+                                "extras", "recent", "copies", "recounts", "seconds", "tidewater.growing.to.again"))
                         .all()
                         .get();
                 cluster.kill(cluster.status().workers().getFirst().id());
@@ -94,15 +101,22 @@ class ChangingGraphIT {
         assertThat(arguments).contains("--drop=again", "--drop=extras", "--drop=visits:timers");
     }
 
-    private static void leaveAGroupAtTheThirdOfFiveExtras(StockKafka kafka, Admin admin) throws Exception {
-        admin.createTopics(List.of(new NewTopic("extras", 1, (short) 1))).all().get();
+    /** Each gets the numbers 0 to 4, stamped with that second, and a group has read the first two of one. */
+    private static void fillTheNewInputs(StockKafka kafka, Admin admin) throws Exception {
         try (var producer = kafka.producer()) {
-            for (int i = 0; i < 5; i++) {
-                producer.send(new ProducerRecord<>(
-                                "extras",
-                                "extra".getBytes(UTF_8),
-                                String.valueOf(i).getBytes(UTF_8)))
+            for (String topic : List.of("extras", "recent")) {
+                admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(Map.of("retention.ms", "-1"))))
+                        .all()
                         .get();
+                for (int i = 0; i < 5; i++) {
+                    producer.send(new ProducerRecord<>(
+                                    topic,
+                                    0,
+                                    1_000L * i,
+                                    topic.getBytes(UTF_8),
+                                    String.valueOf(i).getBytes(UTF_8)))
+                            .get();
+                }
             }
         }
         admin.alterConsumerGroupOffsets("old", Map.of(new TopicPartition("extras", 0), new OffsetAndMetadata(2)))

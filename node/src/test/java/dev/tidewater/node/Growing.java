@@ -15,7 +15,7 @@ import java.time.Duration;
 
 /**
  * Counts each key's visits. With {@code graph=large} it also counts them by the second, counts them again in a second stage, and
- * copies a second input.
+ * copies two more inputs.
  */
 public final class Growing implements JobProvider {
     @Override
@@ -47,6 +47,7 @@ public final class Growing implements JobProvider {
                     .map(String::valueOf)
                     .to(output("recounts"));
             pipeline.from(Job.reading("extras", Codecs.STRING, Codecs.STRING)).to(output("copies"));
+            pipeline.from(Job.reading("recent", Codecs.STRING, Codecs.STRING)).to(output("copies"));
         }
         return pipeline.job();
     }

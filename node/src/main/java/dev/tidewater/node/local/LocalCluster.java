@@ -19,6 +19,7 @@ import dev.tidewater.node.setup.LoadedJob;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -324,9 +325,12 @@ public final class LocalCluster {
         }
     }
 
-    /** Controllers come first, being the only nodes that a rescale leaves alone. */
+    /** Controllers come first, being the only nodes that a rescale leaves alone. A guest comes before them, since they may not know of it. */
     private static List<String> urlsOf(ClusterRecord record) {
-        return Stream.concat(record.alive(Member.CONTROLLER).stream(), record.alive(Member.WORKER).stream())
+        return Stream.concat(
+                        record.alive(Member.CONTROLLER).stream()
+                                .sorted(Comparator.comparing(member -> !Starter.isGuest(member))),
+                        record.alive(Member.WORKER).stream())
                 .flatMap(member -> member.http().stream())
                 .toList();
     }

@@ -97,6 +97,7 @@ final class Upgrade {
         starter.commit();
         progress.accept("The job has changed to the new graph.");
         await("the new workers to take over", PATIENCE, () -> status().running() && status().activeWorkers() > 0);
+        restartControllers();
         for (Member worker : old) {
             // They are on their way out already, unless an interrupted upgrade has left some with the new code.
             if (status().workersAndSpares().stream()
@@ -111,7 +112,6 @@ final class Upgrade {
         while (starter.record().alive(Member.WORKER).size() < old.size()) {
             startWorker();
         }
-        restartControllers();
         Stopper.stop(starter.record().alive(Member.CONTROLLER).stream()
                 .filter(Starter::isGuest)
                 .toList());

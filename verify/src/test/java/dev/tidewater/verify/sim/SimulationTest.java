@@ -110,6 +110,17 @@ class SimulationTest {
     }
 
     @Test
+    void eachEventCountsOnceThroughChangesOfTheGraph() {
+        Campaign campaign = Campaign.run(SimulatedJob.GRAPHS, 1, 60, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(List.of(SaveSituation.GRAPH_CHANGED, SaveSituation.GRAPH_CHANGE_CALLED_OFF))
+                .allMatch(situation -> campaign.coverage().count(situation) > 0);
+    }
+
+    @Test
     void requestsAreMadeOnceAndOnlyByAKeysOwner() {
         Campaign campaign = Campaign.run(SimulatedJob.REQUESTS, 1, 200, CORES, _ -> {});
 

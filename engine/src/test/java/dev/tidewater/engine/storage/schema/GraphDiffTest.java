@@ -1,0 +1,156 @@
+package dev.tidewater.engine.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class GraphDiffTest {
+    private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
+
+    private static final Job COUNTING = job(pipeline -> counted("count", pipeline.from(reading("in"))));
+
+    @Test
+    void theSameStagesAreNoChangeOfTheGraph() {
+        assertThat(diff(COUNTING, COUNTING).changesGraph()).isFalse();
+    }
+
+    @Test
+    void itListsWhatIsKeptNewAndDropped() {
+        Job next = job(pipeline -> counted("again", counted("other", pipeline.from(reading("in")))));
+
+        assertThat(diff(COUNTING, next).parts(List.of("out", "old")))
+                .isEqualTo(new GraphDiff.Parts(
+                        List.of("stage in, which reads in", "output out"),
+                        List.of("state other of stage in", "stage again", "state again of stage again"),
+                        List.of("state count of stage in", "output old")));
+    }
+
+    @Test
+    void aRenamedInputWouldBeReadAgainAndSoNeedsAStart() {
+        Job renamed =
+                job(pipeline -> counted("count", pipeline.from(reading("in").named("new"))));
+
+        assertThat(diff(COUNTING, renamed).obstacle(List.of("in"), Set.of()).orElseThrow())
+                .contains("named(\"in\")", "--start in=WHERE");
+        assertThat(diff(COUNTING, renamed).obstacle(List.of(), Set.of("in")).orElseThrow())
+                .endsWith("give --drop in");
+        assertThat(diff(COUNTING, renamed).obstacle(List.of("in"), Set.of("in")))
+                .isEmpty();
+    }
+
+    @Test
+    void aKeptStageCannotChangeItsTopicOrItsPartitioner() {
+        assertThat(obstacle(
+                        COUNTING,
+                        job(pipeline ->
+                                counted("count", pipeline.from(reading("other").named("in"))))))
+                .contains("reads topic other");
+        assertThat(obstacle(
+                        COUNTING,
+                        job(pipeline ->
+                                counted("count", pipeline.from(reading("in").partitionedBy(Partitioner.CRC32))))))
+                .contains("partitioned by CRC32");
+    }
+
+    @Test
+    void aStageMayGainEventTimeButNotLoseIt() {
+        Job timed = job(pipeline -> counted("count", pipeline.from(timed("in"))));
+
+        assertThat(obstacle(COUNTING, timed)).isEmpty();
+        assertThat(obstacle(timed, COUNTING)).contains("would lose its event time");
+    }
+
+    @Test
+    void aNewJoinNeedsItsTableReadAfresh() {
+        Job once = job(pipeline -> joined("first", pipeline.from(reading("in")), pipeline.table(reading("rows"))));
+        Job sharing = job(pipeline -> {
+            Table<String, String> rows = pipeline.table(reading("rows"));
+            return joined("second", joined("first", pipeline.from(reading("in")), rows), rows);
+        });
+        Job asAdvised = job(pipeline -> joined(
+                "second",
+                joined("first", pipeline.from(reading("in")), pipeline.table(reading("rows"))),
+                pipeline.table(reading("rows").named("rows-again"))));
+
+        assertThat(obstacle(once, sharing))
+                .contains("its stage second would join with a table that lacks all the rows which stage rows has read");
+        assertThat(obstacle(once, asAdvised)).isEmpty();
+    }
+
+    @Test
+    void aKeptStageWithEventTimeTakesNoRecordsFromAnotherKeptOne() {
+        Job apart = job(pipeline -> {
+            pipeline.from(timed("b")).to(OUT);
+            return pipeline.from(timed("a"))
+                    .keyBy(value -> value, Codecs.STRING, Codecs.STRING)
+                    .process("last", (_, _, _, _) -> {});
+        });
+        Job together = job(pipeline -> pipeline.from(timed("a"))
+                .byKey()
+                .connect(pipeline.from(timed("b")).byKey())
+                .process("last", (_, _, _, _) -> {}));
+
+        assertThat(obstacle(apart, together)).contains("its stage last would begin to get records from stage b");
+    }
+
+    @Test
+    void aSideOfAJoinMayGainAStageButNotChangePlaces() {
+        Job direct = job(pipeline -> met(pipeline.from(reading("a")), pipeline.from(reading("b"))));
+        Job longer = job(pipeline ->
+                met(counted("two", counted("one", pipeline.from(reading("a")))), pipeline.from(reading("b"))));
+        Job swapped = job(pipeline ->
+                met(pipeline.from(reading("b")), counted("two", counted("one", pipeline.from(reading("a"))))));
+
+        assertThat(obstacle(direct, longer)).isEmpty();
+        assertThat(obstacle(direct, swapped)).contains("put the sides back");
+    }
+
+    private static Flow<String, String> met(Flow<String, String> left, Flow<String, String> right) {
+        return left.byKey(Codecs.STRING).connect(right.byKey(Codecs.STRING)).process("met", (_, _, _, _) -> {});
+    }
+
+    private static Flow<String, String> joined(String name, Flow<String, String> flow, Table<String, String> table) {
+        return flow.byKey(Codecs.STRING).join(name, table, (value, _) -> value);
+    }
+
+    private static Flow<String, String> counted(String name, Flow<String, String> flow) {
+        return flow.byKey(Codecs.STRING).aggregate(name, Aggregate.count()).map(String::valueOf);
+    }
+
+    private static Stage.Builder<String, String> reading(String topic) {
+        return Job.reading(topic, Codecs.STRING, Codecs.STRING);
+    }
+
+    private static Stage.Builder<String, String> timed(String topic) {
+        return reading(topic)
+                .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late"));
+    }
+
+    private static Job job(Function<Pipeline, Flow<String, String>> describe) {
+        Pipeline pipeline = new Pipeline();
+        describe.apply(pipeline).to(OUT);
+        return pipeline.job();
+    }
+
+    private static GraphDiff diff(Job running, Job next) {
+        return new GraphDiff(JobSchema.of(running, List.of()), next);
+    }
+
+    private static String obstacle(Job running, Job next) {
+        return diff(running, next).obstacle(List.of(), Set.of()).orElse("");
+    }
+}
