@@ -2,6 +2,7 @@ package dev.tidewater.node.host;
 
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.NativeCompression;
+import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;
@@ -169,7 +170,7 @@ public final class Node {
             Worker worker = Worker.start(
                     ports,
                     config.settings(),
-                    config.jobName(),
+                    config.loaded().topics(),
                     config.job(),
                     info,
                     config.controllerAddresses(),
@@ -241,6 +242,7 @@ public final class Node {
         TcpNetwork network = bindNetwork();
         KafkaLog log = Services.openLog(config, loop);
         replicas.ifPresent(log::acceptReplicas);
+        OutputChanges.announce(log, config.loaded().topics(), config.job());
         Ports ports = ports(log, network, new ScratchDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
@@ -251,7 +253,7 @@ public final class Node {
             Controller controller = Controller.start(
                             ports,
                             config.settings(),
-                            config.jobName(),
+                            config.loaded().topics(),
                             config.job(),
                             config.controllerAddresses(),
                             origin,

@@ -594,6 +594,17 @@ class TimeUnderFaultsTest {
     }
 
     @Test
+    void withNoLimitOnTheStepARecordFromTheFutureIsBelievedInABacklog() {
+        start(() -> timed(byField()), 0);
+        send("ann", now());
+        runSeconds(1);
+
+        readABacklogThatBeginsInTheFuture();
+
+        assertThat(published).containsExactlyInAnyOrder("out ann", "out ann", "late ann");
+    }
+
+    @Test
     void aRecordFromTheFutureThatIsItsPartitionsFirstMakesNoEventLateInABacklog() {
         start(() -> timed(byField().steppingAtMost(Duration.ofSeconds(2))), 0);
 
