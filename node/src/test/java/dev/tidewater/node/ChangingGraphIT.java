@@ -85,7 +85,7 @@ class ChangingGraphIT {
 
     /** Adds to the command what each refusal says to give. */
     private static void upgradeAsAdvised(TestCluster cluster, String change) {
-        List<String> arguments = new ArrayList<>(List.of(change));
+        List<String> arguments = new ArrayList<>(List.of(change, "--no-savepoint"));
         Run run = cluster.runCold("upgrade", arguments.toArray());
         assertThat(run.failsInOneLine()).contains("nothing was changed");
         while (run.exitCode() != 0) {
