@@ -122,7 +122,9 @@ class MirrorIT {
                     "--worker-heap=256m",
                     "--name=growing-west",
                     "--allow-repeats");
-            assertThat(second.upCold(start.toArray()).failsInOneLine()).contains("savepoint translate");
+            Run untranslated = second.upCold(start.toArray());
+            assertThat(untranslated.exitCode()).isNotZero();
+            assertThat(untranslated.output()).contains("savepoint translate");
             second.upCold(Stream.concat(start.stream(), Stream.of("--start=offsets:" + offsets))
                             .toArray())
                     .succeeds();

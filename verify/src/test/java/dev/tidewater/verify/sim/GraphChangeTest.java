@@ -11,7 +11,6 @@ import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Relay;
-import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.List;
 import java.util.Optional;
@@ -26,16 +25,7 @@ class GraphChangeTest {
 
     @Test
     void recordsOnTheirWayThroughADroppedStageArriveOnce() {
-        // Each stage then has records in flight when the one before it stops.
-        job.when(GraphChangeTest::beginsTheDrain, () -> {
-            for (int broker = 0; broker < SimKafka.BROKERS; broker++) {
-                job.world
-                        .timeline()
-                        .after(
-                                200 * Timeline.MILLIS,
-                                job.cluster.kafka().broker(broker).stallReplication());
-            }
-        });
+        job.crowd();
         job.changer.begin(BARE);
         job.awaitChange();
         job.awaitEveryResult();
@@ -170,10 +160,6 @@ class GraphChangeTest {
                 .filteredOn(ControlEvent.SaveEnded.class::isInstance)
                 .singleElement()
                 .isEqualTo(new ControlEvent.SaveEnded(Optional.empty()));
-    }
-
-    private static boolean beginsTheDrain(ControlEvent event) {
-        return event instanceof ControlEvent.GraphDraining;
     }
 
     private static boolean completesTheDrain(ControlEvent event) {

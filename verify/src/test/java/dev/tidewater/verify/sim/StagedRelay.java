@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A {@link Relay} job under load on two workers and two controllers, to which nothing happens but what a test does. */
 final class StagedRelay {
@@ -70,6 +71,11 @@ final class StagedRelay {
                 action.run();
             }
         };
+    }
+
+    /** Adds so many senders that every stage always has records on their way to it. */
+    void crowd() {
+        IntStream.range(0, 20).forEach(_ -> senders.start());
     }
 
     boolean status(Predicate<JobStatus> condition) {
