@@ -90,7 +90,6 @@ public final class Stage<K, V> {
     }
 
     /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
-    /** Whether a sender only changes the table of this stage's join. */
     public boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
         return parts.takesOnlyRowsFrom.contains(sender.name());
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,12 +50,17 @@ class ChangingGraphIT {
                                 "Nothing has changed");
                 assertThat(admin.listTopics().names().get()).doesNotContain("recounts");
 
-                cluster.runCold(
-                                "upgrade",
-                                "--param=graph=large",
-                                "--start=extras=group:old",
-                                "--start=" + Instant.ofEpochSecond(3))
-                        .succeeds();
+                Run upgrade = cluster.runCold(
+                        "upgrade",
+                        "--param=graph=large",
+                        "--start=extras=group:old",
+                        "--start=" + Instant.ofEpochSecond(3));
+                Path guestsLog = cluster.directory().resolve("logs/c-new1.log");
+                await().atMost(Run.PATIENCE)
+                        .ignoreExceptions()
+                        .until(() -> Files.readString(guestsLog).contains("Changing to graph"));
+                cluster.kill("c1");
+                upgrade.succeeds();
                 cluster.runCold("rescale", 2).succeeds();
                 await().atMost(Run.PATIENCE)
                         .until(() -> !kafka.read("seconds").isEmpty()

@@ -90,9 +90,13 @@ public final class LocalCluster {
             LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
             KafkaAccess kafka = blueprint.security().accessTo(record, directory);
             Optional<UpgradeCheck> check = check(blueprint.job(), loaded);
-            Optional<UpgradePreview> ofGraph =
-                    check.map(it -> it.preview(kafka)).filter(UpgradePreview::changesGraph);
-            ofGraph.flatMap(UpgradePreview::refusal).ifPresent(why -> {
+            Optional<UpgradePreview> previewed = check.map(it -> it.preview(kafka));
+            Optional<UpgradePreview> ofGraph = previewed.filter(UpgradePreview::changesGraph);
+            // Otherwise the job judges, since it knows all the code that it has had, and can list every option that is
+            // needed.
+            boolean isJudgedHere = ofGraph.isPresent()
+                    || !choice.inheritance().stageOptions().starts().isEmpty();
+            previewed.filter(_ -> isJudgedHere).flatMap(UpgradePreview::refusal).ifPresent(why -> {
                 throw new ProblemException("nothing was changed: the new code is refused, since " + why);
             });
             ofGraph.ifPresent(preview -> preview.describe().lines().forEach(progress));

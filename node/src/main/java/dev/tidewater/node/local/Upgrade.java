@@ -112,6 +112,11 @@ final class Upgrade {
         while (starter.record().alive(Member.WORKER).size() < old.size()) {
             startWorker();
         }
+        // One of the cluster's own may have died meanwhile, and the guest must not be the last.
+        starter.startServices();
+        for (Member own : starter.record().alive(Member.CONTROLLER)) {
+            await(own.id() + " to answer", PATIENCE, () -> Starter.isGuest(own) || answers(nodeOf(own)));
+        }
         Stopper.stop(starter.record().alive(Member.CONTROLLER).stream()
                 .filter(Starter::isGuest)
                 .toList());

@@ -11,7 +11,6 @@ import dev.tidewater.node.setup.LoadedJob;
 import dev.tidewater.node.setup.StageOptions;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** What the running code and the new code of a local cluster show of an upgrade, before any process is started for it. */
 record UpgradeCheck(Code running, LoadedJob next) {
@@ -19,10 +18,10 @@ record UpgradeCheck(Code running, LoadedJob next) {
         GraphDiff diff = diff();
         GraphDiff.Parts parts = diff.parts(running.outputs());
         StageOptions options = next.choice().inheritance().stageOptions();
-        Set<String> started = options.startsFor(next.job(), kafka).topicsIn(next.job());
+        InputStarts starts = options.startsFor(next.job(), kafka);
         JobSchema schema = next.code().schema();
-        Optional<String> refusal = diff.obstacle(options.drops(), started)
-                .or(() -> misplacedStart(options.startsFor(next.job(), kafka), diff))
+        Optional<String> refusal = diff.obstacle(options.drops(), starts.topicsIn(next.job()))
+                .or(() -> misplacedStart(starts, diff))
                 .or(() -> Compatibility.ofState(schema, List.of(running.schema().carriedOverTo(schema))));
         return new UpgradePreview(parts.kept(), parts.added(), parts.dropped(), diff.changesGraph(), refusal);
     }
@@ -36,6 +35,10 @@ record UpgradeCheck(Code running, LoadedJob next) {
     }
 
     private Optional<String> misplacedStart(InputStarts starts, GraphDiff diff) {
+        if (starts.forStreams().isPresent()
+                && next.job().stages().stream().allMatch(stage -> stage.isInternal() || diff.isKept(stage.name()))) {
+            return Optional.of("it adds no input, and the others go on from where they are. Leave out --start");
+        }
         return starts.byTopic().keySet().stream()
                 .filter(topic -> next.job().stages().stream()
                         .noneMatch(stage -> stage.input().equals(topic) && !diff.isKept(stage.name())))

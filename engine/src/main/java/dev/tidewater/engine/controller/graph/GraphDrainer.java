@@ -268,7 +268,7 @@ public final class GraphDrainer {
         LOG.warn("The job goes on with its present graph for now, since {}", why);
         lastFailure = why;
         nextAttemptNanos = context.nanos()
-                + (TIMEOUTS_BETWEEN_ATTEMPTS * context.failureTimeoutNanos() << Math.min(callOffs++, MOST_DOUBLINGS));
+                + ((TIMEOUTS_BETWEEN_ATTEMPTS * context.failureTimeoutNanos()) << Math.min(callOffs++, MOST_DOUBLINGS));
         context.decisions().decide(new ControlEvent.GraphDraining(Optional.empty()));
     }
 
