@@ -1,6 +1,6 @@
 package dev.tidewater.node.setup;
 
-import dev.tidewater.adapters.kafka.GroupOffsets;
+import dev.tidewater.adapters.kafka.CommittedOffsets;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.KafkaAccess;
@@ -70,7 +70,7 @@ record StartOption(Optional<String> topic, String where) {
             String group = where.substring(GROUP.length());
             return new StartAt.Offsets(
                     "consumer group " + group,
-                    name -> GroupOffsets.fetch(kafka.clientConfig(), group, name).entrySet().stream()
+                    name -> CommittedOffsets.fetch(kafka.clientConfig(), group, name).entrySet().stream()
                             .map(entry -> new StartAt.Offset(entry.getKey(), entry.getValue(), Optional.empty()))
                             .toList());
         }
