@@ -70,7 +70,7 @@ public final class RelayChecker implements SimPartition.Observer {
 
     public Optional<String> missing() {
         Stream<String> ofTotals = sent.keySet().stream()
-                .filter(key -> !sent.get(key).equals(totals.get(key)))
+                .filter(key -> !Objects.equals(sent.get(key), totals.get(key)))
                 .map(key -> key + " has " + totals.get(key) + " of " + sent.get(key) + " totals");
         Stream<String> ofSides = versions.keySet().stream()
                 .filter(event -> shapeOf(event).hasSide() && !sides.contains(event))
