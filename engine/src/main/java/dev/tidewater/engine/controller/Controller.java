@@ -292,6 +292,7 @@ public final class Controller {
                     origin,
                     orders,
                     levels.wanted(),
+                    scaling.followGrowth(),
                     this::waitBecause,
                     () -> Restoration.claim(
                             context,

@@ -4,6 +4,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.savepoints.KeptHomes;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
 import dev.tidewater.engine.controller.starts.InputStarts;
@@ -34,6 +35,7 @@ final class Creation {
             Optional<Origin> origin,
             Orders orders,
             int featureLevel,
+            boolean followsGrowth,
             Consumer<String> onWaiting,
             Runnable then) {
         if (context.state().isCreated()) {
@@ -48,7 +50,13 @@ final class Creation {
         survey.describe((inputs, outputs) -> layOut(context, featureLevel, orders, inputs, outputs), found -> {
             if (origin.isPresent()) {
                 Restoration.create(
-                        context, site, origin.get(), orders.starts(), found.layout(), found.extents(), probe, then);
+                        context,
+                        site,
+                        origin.get(),
+                        orders.starts(),
+                        new KeptHomes(context.job(), found.layout(), found.extents(), followsGrowth),
+                        probe,
+                        then);
                 return;
             }
             survey.place(

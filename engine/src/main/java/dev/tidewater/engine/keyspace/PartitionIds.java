@@ -25,6 +25,14 @@ public final class PartitionIds {
     /** Far more than a Kafka cluster can have. It keeps a damaged count from exhausting the heap. */
     private static final int MAX_PARTITIONS = 1 << 22;
 
+    /**
+     * Marks the id of a partition that is no key's {@linkplain PartitionHistory home}. The bits below have its stage's first id and its index. A
+     * stage's number would not do, since workers of a former graph still report such ids.
+     */
+    private static final int ADDED = 1 << 30;
+
+    private static final int INDEX_BITS = 14;
+
     private final List<StageIds> stages = new ArrayList<>();
     private final int[] stageById;
     private final int[] indexById;
@@ -114,13 +122,27 @@ public final class PartitionIds {
         return stages.get(stage).idOf(index);
     }
 
+    /**
+     * As {@link #idOf}, but also for a partition that the stage's topic has gained. That has no ranges and no row in the table, and its id
+     * is never stored.
+     */
+    public int idOfSource(int stage, int index) {
+        if (index < stages.get(stage).partitions()) {
+            return idOf(stage, index);
+        }
+        if (index >= 1 << INDEX_BITS || idOf(stage, 0) >= ADDED >> INDEX_BITS) {
+            throw new IllegalArgumentException("stage " + stage + " cannot follow its topic to partition " + index);
+        }
+        return ADDED | (idOf(stage, 0) << INDEX_BITS) | index;
+    }
+
     public int stageOf(int id) {
-        return stageById[id];
+        return stageById[id >= ADDED ? (id - ADDED) >> INDEX_BITS : id];
     }
 
     /** The partition's number in Kafka. */
     public int indexOf(int id) {
-        return indexById[id];
+        return id >= ADDED ? id & ((1 << INDEX_BITS) - 1) : indexById[id];
     }
 
     /** The same keys, as a table with the same stages and partitions numbers them. */

@@ -95,6 +95,11 @@ final class TranslateCommand implements Runnable {
         Set<Place> places = new LinkedHashSet<>();
         for (int stage = 0; stage < savepoint.inputs().size(); stage++) {
             Savepoint.Input input = savepoint.inputs().get(stage);
+            if (!input.growths().isEmpty()) {
+                throw new ProblemException(
+                        "the job had followed topic " + input.topic()
+                                + " to more partitions, and such offsets cannot be taken to a mirror. Move its keys to those partitions first, as docs/changing-inputs.md says");
+            }
             SavedPositions saved = new SavedPositions(savepoint, stage);
             for (int partition = 0; !input.isInternal() && partition < input.partitions(); partition++) {
                 for (long offset : saved.offsetsIn(partition)) {

@@ -145,6 +145,49 @@ class GraphChangeTest {
     }
 
     @Test
+    void anAddedInputThatHasGrownKeepsItsPartitionsThroughTheNextChange() {
+        job.changer.begin(FULL);
+        job.awaitChange();
+        job.await(
+                "the move to land",
+                () -> job.status(
+                        status -> status.plan().finished() && status.stages().size() == 5));
+        job.cluster.kafka().grow(Relay.EXTRAS, 4);
+        job.await(
+                "the growth",
+                () -> job.status(status ->
+                        status.plan().finished() && status.plan().reason().contains("4 partitions")));
+
+        job.changer.begin(new Relay.Shape(3, false, false, false, true));
+        job.awaitChange();
+        job.awaitEveryResult();
+    }
+
+    @Test
+    void anInputMayGrowInTheMiddleOfADrain() {
+        job.when(
+                ControlEvent.GraphDraining.class::isInstance,
+                () -> job.cluster.kafka().grow(Relay.EVENTS, 6));
+        job.changer.begin(FULL);
+        job.awaitChange();
+        job.awaitEveryResult();
+    }
+
+    @Test
+    void anInputMayGrowWhileTheOldWorkersStillHaveItsRanges() {
+        job.when(ControlEvent.GraphChanged.class::isInstance, () -> {
+            job.changer.workersOf(2).forEach(Machine::kill);
+            job.cluster.kafka().grow(Relay.EVENTS, 6);
+        });
+        job.changer.begin(BARE);
+        job.awaitChange();
+        job.world.timeline().runFor(10 * Timeline.SECONDS);
+
+        job.changer.workersOf(2).forEach(job.cluster::boot);
+        job.awaitEveryResult();
+    }
+
+    @Test
     void aSavepointOfAChangedJobHasItsPresentStages() {
         job.changer.begin(new Relay.Shape(2, false, true, false, true));
         job.awaitChange();

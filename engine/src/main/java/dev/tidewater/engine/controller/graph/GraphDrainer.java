@@ -161,6 +161,9 @@ public final class GraphDrainer {
         if (state.savingUnderWay().isPresent()) {
             return Optional.of("a savepoint is being taken");
         }
+        if (state.layout().inputs().stream().anyMatch(input -> input.state().isGrowing())) {
+            return Optional.of("the job is taking up the new partitions of an input");
+        }
         if (state.members().stream().anyMatch(member -> state.isOfFormerGraph(member.term()))) {
             return Optional.of("the workers of the graph before have yet to leave");
         }

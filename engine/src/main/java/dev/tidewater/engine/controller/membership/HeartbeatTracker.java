@@ -208,6 +208,11 @@ public final class HeartbeatTracker {
         return context.state().findMember(term).isPresent() && !of(term).failed;
     }
 
+    /** Whether it is alive and may be given new epochs. A term of a former graph would begin them by a topology that is out of date. */
+    public boolean canKeepRanges(Term term) {
+        return isAlive(term) && !context.state().isOfFormerGraph(term);
+    }
+
     /** Whether it has reported, and goes on doing so. */
     public boolean isResponsive(Term term) {
         return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);

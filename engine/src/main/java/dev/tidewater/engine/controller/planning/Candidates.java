@@ -174,11 +174,7 @@ final class Candidates {
     }
 
     boolean hasOrphans() {
-        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !canKeepRanges(tenure.owner()));
-    }
-
-    private boolean canKeepRanges(Term owner) {
-        return roster.isAlive(owner) && !state.isOfFormerGraph(owner);
+        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.canKeepRanges(tenure.owner()));
     }
 
     int wanted() {

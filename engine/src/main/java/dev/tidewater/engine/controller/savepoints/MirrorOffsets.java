@@ -88,6 +88,10 @@ record MirrorOffsets(GivenOffsets given) {
                 refuse.accept("its state goes with its own offsets in topic " + saved.topic()
                         + ", and any other start would lose records or count them twice."
                         + " Leave out --start, or give it only for a mirror of that topic, with translated offsets");
+            } else if (!saved.growths().isEmpty()) {
+                refuse.accept(
+                        "the job had followed topic " + saved.topic()
+                                + " to more partitions, and such offsets cannot be taken to a mirror. Start from a savepoint of a job whose keys have been moved to those partitions");
             } else if (saved.partitions() != input.partitions()) {
                 refuse.accept(
                         "it has read %d partitions of %s, but the mirror %s has %d. Start from a savepoint that has as many as the mirror"

@@ -27,7 +27,6 @@ public final class RangeCache {
     private static final int VISIT_BYTES = 16;
 
     private final CacheBudget memory;
-    private final PageSource source;
     private final KeyTable table = new KeyTable();
     private final ReadAhead readAhead = new ReadAhead();
     private final FrozenCaches frozenCaches = new FrozenCaches();
@@ -41,9 +40,8 @@ public final class RangeCache {
 
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
-        this.source = source;
         this.bulkLoads = new BulkLoads(memory);
-        this.share = new CacheShare(memory);
+        this.share = new CacheShare(memory, source);
         this.evictor = new Evictor(table, share);
         memory.register(this);
     }
@@ -248,7 +246,7 @@ public final class RangeCache {
 
     /**
      * Copies out about {@code maxBytes} of a slice's working set, and returns where to go on from, or -1 at the end.
-     * Keys that come or go meanwhile may be missed or repeated.
+     * Keys that come or go meanwhile may be missed or repeated. A key that is allowed no bytes is left out.
      */
     public int exportWorkingSet(
             Slice slice,
@@ -262,10 +260,11 @@ public final class RangeCache {
         for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
             CachedKey key = table.at(slot);
             bytes += VISIT_BYTES;
-            if (key != null && slice.contains(key.hash)) {
+            int keyBytes = key != null && slice.contains(key.hash) ? bytesByHash.applyAsInt(key.hash) : 0;
+            if (key != null && keyBytes > 0) {
                 pages.clear();
                 if (key.pageCount() > 0) {
-                    memory.export.addWorkingSet(key.forReading(), bytesByHash.applyAsInt(key.hash), part, pages);
+                    memory.export.addWorkingSet(key.forReading(), keyBytes, part, pages);
                 }
                 if (key.packed != null || !pages.isEmpty()) {
                     out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));
@@ -333,7 +332,7 @@ public final class RangeCache {
         }
         key.loads.add(load);
         loadsInFlight++;
-        source.load(query, key.hash, firstTouch, pages -> {
+        share.source.load(query, key.hash, firstTouch, pages -> {
             loadsInFlight--;
             if (isClosed()) {
                 return;
