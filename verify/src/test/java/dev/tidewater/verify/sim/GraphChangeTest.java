@@ -6,7 +6,9 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlRecord;
 import dev.tidewater.engine.controller.log.LoggedGraph;
 import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -184,6 +186,9 @@ class GraphChangeTest {
         job.world.timeline().runFor(10 * Timeline.SECONDS);
 
         job.changer.workersOf(2).forEach(job.cluster::boot);
+        // The new workers were away, so they cannot tell that the topic has had no number in between.
+        job.awaitProblem(InputProblem.INPUT_GREW, "follow-input");
+        job.operator.client().remedy(new Remedy.FollowInput("a-first", List.of()), true, _ -> {});
         job.awaitEveryResult();
     }
 
