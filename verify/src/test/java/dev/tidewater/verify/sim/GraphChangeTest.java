@@ -186,6 +186,7 @@ class GraphChangeTest {
         job.world.timeline().runFor(10 * Timeline.SECONDS);
 
         job.changer.workersOf(2).forEach(job.cluster::boot);
+        job.await("the move to land", () -> job.status(status -> status.plan().finished()));
         // The new workers were away, so they cannot tell that the topic has had no number in between.
         job.awaitProblem(InputProblem.INPUT_GREW, "follow-input");
         job.operator.client().remedy(new Remedy.FollowInput("a-first", List.of()), true, _ -> {});

@@ -107,6 +107,10 @@ final class StagedRelay {
     void awaitEveryResult() {
         world.timeline().runFor(2 * Timeline.SECONDS);
         senders.stop();
-        patience.await("every result", checker::missing);
+        patience.await(
+                "every result",
+                () -> checker.missing()
+                        .map(lack ->
+                                lack + ", and the job says " + operator.status().map(JobStatus::problems)));
     }
 }
