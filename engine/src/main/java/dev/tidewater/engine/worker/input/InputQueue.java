@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The records that one range has read from one source and not yet processed, without other ranges' keys. */
@@ -386,9 +387,12 @@ public final class InputQueue implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Lookout lookout) {
+    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
         for (Share share : shares) {
             share.seen = Math.max(share.seen, share.taken);
+            if (share.seen < share.count && !isReady.test(share.batch)) {
+                return;
+            }
             while (share.seen < share.count) {
                 int next = share.seen++;
                 Watermark watermark = share.before == null ? readWatermark : share.before[next];

@@ -26,6 +26,7 @@ import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -85,6 +86,7 @@ public final class RangeProcessor {
     private final @Nullable RangeTimers timers;
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
+    private final @Nullable BroadcastGate broadcasts;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -131,7 +133,8 @@ public final class RangeProcessor {
         this.keys = new RangeKeys(call, cache, partition, start);
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
-        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
+        this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
+        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.parts = new PartitionParts(workshop);
@@ -403,6 +406,9 @@ public final class RangeProcessor {
         if (join != null && (input.isEmpty() ? join.holdsEvents() : headAwaitsTable())) {
             return Optional.of(Wait.TABLE);
         }
+        if (broadcasts != null && (!input.isEmpty() || hasTimerDue()) && awaitsBroadcasts(input.isEmpty())) {
+            return Optional.of(Wait.TABLE);
+        }
         if (!input.isEmpty()) {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
@@ -431,6 +437,13 @@ public final class RangeProcessor {
         return join != null && join.keepsHeadWaiting(loop.nanos(), workshop.inputs());
     }
 
+    private boolean awaitsBroadcasts(boolean forTimer) {
+        return broadcasts != null
+                && !(forTimer
+                        ? broadcasts.admitsTimer(loop.nanos())
+                        : broadcasts.admitsEvent(input.headBatch().readNanos()));
+    }
+
     private long position() {
         return stopped ? stopOffset : home.position();
     }
@@ -451,7 +464,7 @@ public final class RangeProcessor {
             boolean timersFirst = timers != null
                     && timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
                     && timers.mayBeDue(window.watermark(), nowMillis);
-            if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
+            if ((!timersFirst && (input.isEmpty() || headAwaitsTable())) || awaitsBroadcasts(timersFirst)) {
                 break;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.
