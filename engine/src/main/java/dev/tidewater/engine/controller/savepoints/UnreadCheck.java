@@ -53,7 +53,7 @@ final class UnreadCheck {
                 && switch (start.mode()) {
                     case RESUME, SAID_TO_BE_OTHER -> true;
                     case OTHER_TOPIC -> judgesTime;
-                    case INTERNAL -> false;
+                    case INTERNAL, MIRROR -> false;
                 };
     }
 
