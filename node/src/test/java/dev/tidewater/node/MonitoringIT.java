@@ -133,6 +133,9 @@ class MonitoringIT {
         try (Browser browser = new Browser()) {
             browser.open(controller + "/");
             browser.awaitText("#rejects", "broken");
+            browser.awaitText("#graph", "reads readings", "%");
+            browser.awaitText("#savepoints", "None.");
+            assertThat(browser.find("#version").getText()).matches("\\d+\\.\\d+.*");
             browser.awaitText("#hot-keys", "busy/meter");
             browser.find("#hot-keys td button").click();
             browser.awaitText("#lookup-view", "\"total_wh\": ");

@@ -64,6 +64,9 @@ public enum Feature {
     /** An earlier owner compresses the state that it sends. */
     COMPRESSED_STATE(1),
 
+    /** A heartbeat has figures for each stage. */
+    STAGE_VITALS(1),
+
     /** A heartbeat says what arrives for each range, and what that costs. */
     DEMAND(1),
 

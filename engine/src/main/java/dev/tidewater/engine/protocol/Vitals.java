@@ -11,6 +11,7 @@ import java.util.List;
  * @param behindMillis the age of the oldest record that it has read and not processed
  * @param latency from a record's timestamp until the outputs of its commit were published; estimated from a sample
  * @param rejects the first few
+ * @param stages those that did anything
  */
 public record Vitals(
         @Field(1) long eventsPerSecond,
@@ -18,10 +19,18 @@ public record Vitals(
         @Field(3) long behindMillis,
         @Field(4) Histogram.Counts latency,
         @Field(5) List<HotKey> hotKeys,
-        @Field(6) List<Reject> rejects) {
+        @Field(6) List<Reject> rejects,
+        @Field(490) List<OfStage> stages) {
 
     /** A longer key is cut to this length. */
     public static final int MOST_KEY_BYTES = 64;
+
+    /** @param busyMicrosPerSecond the time that the engine's thread spent in the stage's calls */
+    public record OfStage(
+            @Field(1) String stage,
+            @Field(2) long eventsPerSecond,
+            @Field(3) long busyMicrosPerSecond,
+            @Field(4) Histogram.Counts latency) {}
 
     /** A key with a noticeable share of its worker's events in the last few seconds. */
     public record HotKey(

@@ -23,12 +23,15 @@ import java.util.Optional;
 /**
  * The answer to {@code GET /v1/scene}: all that the console shows of one moment. {@link Observation} explains the figures.
  *
+ * @param version of Tidewater, on the node that answered
+ * @param graph in the order of the stages
  * @param problems the reasons why the status says that the job is not healthy
  * @param seconds only the last few; {@link Trends} has the rest
  */
 public record Scene(
         long nowMillis,
         String job,
+        String version,
         String controller,
         boolean running,
         int wantedWorkers,
@@ -37,6 +40,7 @@ public record Scene(
         JobStatus.Plan plan,
         List<PastPlan> history,
         List<StageProgress> stages,
+        List<GraphNode> graph,
         List<Worker> workers,
         List<Range> unowned,
         List<HotKey> hotKeys,
@@ -45,6 +49,9 @@ public record Scene(
 
     /** The answer to {@code GET /v1/trends}. */
     public record Trends(List<Observation.Sample> seconds, List<Observation.Sample> minutes) {}
+
+    /** @param heldRanges those that are blocked or stalled */
+    public record GraphNode(String name, List<String> senders, long heldRanges, Optional<Observation.StagePace> pace) {}
 
     public record Worker(
             String id,
@@ -94,6 +101,7 @@ public record Scene(
         return new Scene(
                 seen.wallMillis(),
                 status.job(),
+                Version.OF_THIS_NODE,
                 status.controller().text(),
                 status.running(),
                 status.wantedWorkers(),
@@ -102,6 +110,7 @@ public record Scene(
                 status.plan(),
                 status.history(),
                 StageProgress.of(status, seen.wallMillis()),
+                graphOf(seen),
                 status.workers().stream()
                         .map(worker -> workerOf(worker, paces, moves))
                         .toList(),
@@ -113,6 +122,21 @@ public record Scene(
                         .toList(),
                 seen.rejects().stream().map(Scene::rejectOf).toList(),
                 seen.seconds());
+    }
+
+    private static List<GraphNode> graphOf(Observation seen) {
+        List<RangeStatus> held = seen.status().ranges().stream()
+                .filter(range -> range.problem().isPresent() || range.isStalled())
+                .toList();
+        return seen.status().stages().stream()
+                .map(stage -> new GraphNode(
+                        stage.name(),
+                        stage.senders(),
+                        held.stream().filter(range -> stage.has(range.range())).count(),
+                        seen.stages().stream()
+                                .filter(pace -> pace.stage().equals(stage.name()))
+                                .findFirst()))
+                .toList();
     }
 
     private static Worker workerOf(JobStatus.Worker worker, Map<Term, Observation.Pace> paces, Map<Epoch, Move> moves) {

@@ -12,20 +12,23 @@ const REFETCH_MILLIS = 60_000;
 
 const known = (figure) => (figure < 0 ? null : figure);
 
+/** Until the job's feature level has risen, only the sum of all stages is known. */
+const whole = (sample) => sample.end_to_end ?? sample;
+
 const FIGURES = [
   {
     id: 'throughput',
     stroke: colour.water,
-    lines: [(sample) => sample.events_per_second],
+    lines: [(sample) => whole(sample).events_per_second],
     format: count,
-    remark: () => 'events a second',
+    remark: (sample) => (sample.end_to_end ? 'events a second' : 'events a second, in all stages together'),
   },
   {
     id: 'latency',
     stroke: colour.warm,
-    lines: [(sample) => known(sample.p99_millis), (sample) => known(sample.p50_millis)],
+    lines: [(sample) => known(whole(sample).p99_millis), (sample) => known(whole(sample).p50_millis)],
     format: duration,
-    remark: (sample) => `median ${duration(sample.p50_millis)}`,
+    remark: (sample) => `median ${duration(whole(sample).p50_millis)}${sample.end_to_end ? '' : ', of single stages'}`,
   },
   {
     id: 'lag',

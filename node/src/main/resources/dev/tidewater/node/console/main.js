@@ -4,9 +4,11 @@ import { call } from './api.js';
 import { showTrends } from './charts.js';
 import { byId, resize, setText } from './dom.js';
 import { bytes, moment, plural, sum, timeOfDay } from './format.js';
+import { showGraph } from './graph.js';
 import { showMap } from './map.js';
 import { showPlans } from './plans.js';
 import { followPlan } from './rescale.js';
+import { showSavepoints } from './savepoints.js';
 import { showStages } from './stages.js';
 import { showTroubles } from './troubles.js';
 import { showWorkers } from './workers.js';
@@ -27,7 +29,8 @@ for (;;) {
 async function poll() {
   last = await call('/v1/scene');
   document.body.classList.remove('stale');
-  [showHeader, showMap, followPlan, showPlans, showStages, showWorkers, showTroubles].forEach((show) => show(last));
+  [showHeader, showGraph, showMap, followPlan, showPlans, showStages, showWorkers, showTroubles, showSavepoints]
+    .forEach((show) => show(last));
   await showTrends(last);
 }
 
@@ -36,6 +39,7 @@ function showHeader(scene) {
   const inRole = (role) => scene.workers.filter((worker) => worker.role === role).length;
   document.title = `${scene.job} · Tidewater`;
   setText(byId('job'), scene.job);
+  setText(byId('version'), scene.version);
   setText(byId('summary'), [
     plural(inRole('active'), 'worker'),
     inRole('leaving') > 0 && `${inRole('leaving')} leaving`,

@@ -16,11 +16,11 @@ export function showStages({ stages }) {
   ], stages);
 }
 
-function isAmiss({ waits_for: laggard, watermark_lag_millis: lag }) {
+export function isAmiss({ waits_for: laggard, watermark_lag_millis: lag }) {
   return laggard !== null && (lag === null || lag < 0);
 }
 
-function watermarkOf({ waits_for: laggard, watermark_lag_millis: lag }) {
+export function watermarkOf({ waits_for: laggard, watermark_lag_millis: lag }) {
   if (!laggard) return '–';
   if (lag === null) return 'none yet';
   return lag < 0 ? `${duration(-lag)} ahead` : `${duration(lag)} behind`;

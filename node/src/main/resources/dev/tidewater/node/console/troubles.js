@@ -1,4 +1,4 @@
-// Hot keys, blocked and stalled ranges, and rejects.
+// Hot keys, blocked and stalled ranges, exceptions and rejects.
 
 import { byId, fillTable } from './dom.js';
 import { count, moment, plural } from './format.js';
@@ -6,6 +6,9 @@ import { lookUp } from './lookup.js';
 import { findWorker } from './workers.js';
 
 const MOST_ROWS = 50;
+
+/** How the engine reports an exception of the job's, before any advice. */
+const THROWN = /the function threw (.*?)(?:\. To go on without it: .*)?$/s;
 
 const KEY_COLUMN = {
   title: 'Key',
@@ -18,6 +21,7 @@ export function showTroubles(scene) {
   const ranges = scene.workers.flatMap((worker) => worker.ranges.map((range) => ({ owner: worker.id, ...range })));
   showHotKeys(scene.hot_keys, new Map(ranges.map((range) => [range.range, range.owner])));
   showBlocked([...ranges, ...scene.unowned].filter((range) => range.problem));
+  showExceptions(ranges, scene.rejects);
   showRejects(scene.rejects, scene.now_millis);
 }
 
@@ -42,6 +46,25 @@ function showBlocked(ranges) {
     { title: 'Lag', kind: 'number', text: (range) => count(range.lag) },
     { title: 'Reason', kind: 'prose', text: (range) => range.problem },
   ], ranges.slice(0, MOST_ROWS), ranges.length > 0 ? note : 'None.');
+}
+
+/** One cause may hold up many ranges, so each is listed once. */
+function showExceptions(ranges, rejects) {
+  const causes = new Map();
+  const note = (text, range, effect) => {
+    const thrown = THROWN.exec(text ?? '')?.[1];
+    if (!thrown) return;
+    if (!causes.has(thrown)) causes.set(thrown, { thrown, range, blocked: 0, rejected: 0 });
+    causes.get(thrown)[effect]++;
+  };
+  ranges.forEach((range) => note(range.problem, range.range, 'blocked'));
+  rejects.forEach((reject) => note(reject.reason, reject.range, 'rejected'));
+  fillTable(byId('exceptions'), [
+    { title: 'Exception', kind: 'prose', text: (cause) => cause.thrown, tone: (cause) => (cause.blocked > 0 ? 'bad' : '') },
+    { title: 'First seen in', text: (cause) => cause.range },
+    { title: 'Blocked ranges', kind: 'number', text: (cause) => cause.blocked },
+    { title: 'Recent rejects', kind: 'number', text: (cause) => cause.rejected },
+  ], [...causes.values()].slice(0, MOST_ROWS), causes.size > 0 ? 'A blocked range\'s worker logs the stack trace.' : 'None.');
 }
 
 function showRejects(rejects, now) {

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.node.document.Preview;
+import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
@@ -55,6 +56,17 @@ class ConsolePageIT {
                 .orElseGet(() -> Result.failed(Result.Fault.UNAVAILABLE, "no controller leads"))));
         server.add(List.of(Route.post(
                 "/v1/rescale", Route.Access.OPERATE, _ -> Response.ok(new Preview(9, 1, 0, 0, List.of(), List.of())))));
+        SavepointInfo nightly = new SavepointInfo(
+                "sp-1",
+                "complete",
+                Optional.empty(),
+                "nightly",
+                Optional.of("2027-01-04T16:02:07Z"),
+                2048,
+                List.of(),
+                Optional.empty());
+        server.add(List.of(Route.get(
+                SavepointInfo.PATH, Route.Access.READ, _ -> Response.ok(new SavepointInfo.All(List.of(nightly))))));
     }
 
     @AfterEach
@@ -100,6 +112,20 @@ class ConsolePageIT {
         browser.takeScreenshot("troubles");
         assertThat(browser.run("return document.querySelectorAll('main img').length"))
                 .isEqualTo(0L);
+        assertThat(browser.complaints()).isEmpty();
+    }
+
+    @Test
+    void itOpensOnTheJobsInputsAndStagesAndListsExceptionsAndSavepoints() {
+        job = Optional.of(
+                new ImaginedJob(8, 5, 0.5, Optional.of("the function threw java.lang.ArithmeticException: / by zero")));
+        browser.open(server.url());
+
+        browser.awaitText("#throughput", "3k");
+        browser.awaitText("#latency", "210 ms", "median 130 ms");
+        browser.awaitText("#graph", "1 blocked or stalled", "3k", "7 min behind", "42%", "60 ms");
+        browser.awaitText("#exceptions", "java.lang.ArithmeticException: / by zero p0 1 1");
+        browser.awaitText("#savepoints", "sp-1 (nightly)", "complete", "2 KiB");
         assertThat(browser.complaints()).isEmpty();
     }
 

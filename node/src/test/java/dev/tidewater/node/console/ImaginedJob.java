@@ -72,7 +72,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                         .map(bytes -> new Vitals.Reject(now, Range.whole(0), 7, bytes, trouble.orElseThrow()))
                         .toList(),
                 seconds(now / 1000, Math.min(900, samples.toSeconds())),
-                List.of());
+                List.of(),
+                List.of(new Observation.StagePace("in", 3000, 900_000, 420_000, 25, 60)));
     }
 
     private Counters counters() {
@@ -139,7 +140,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                         second % 7,
                         0,
                         25,
-                        60))
+                        60,
+                        Optional.of(new Observation.EndToEnd(3000, 130, 210))))
                 .toList();
     }
 }

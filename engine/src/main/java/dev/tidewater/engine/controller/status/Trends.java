@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Histogram;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.Observation.EndToEnd;
 import dev.tidewater.engine.protocol.Observation.Sample;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Vitals;
@@ -18,6 +19,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -45,6 +47,7 @@ final class Trends {
     private final Deque<Sample> seconds = new ArrayDeque<>();
     private final Deque<Sample> minutes = new ArrayDeque<>();
     private final List<Sample> thisMinute = new ArrayList<>();
+    private List<Observation.StagePace> stages = List.of();
 
     Trends(LeaderContext context, HeartbeatTracker roster, RangeProgress ranges) {
         this.context = context;
@@ -78,7 +81,8 @@ final class Trends {
                 hotKeys(),
                 List.copyOf(rejects.reversed()),
                 after(now - lastMillis, seconds),
-                after(now - lastMillis, minutes));
+                after(now - lastMillis, minutes),
+                stages);
     }
 
     /** For a few seconds after a move, both owners name a key. */
@@ -105,6 +109,8 @@ final class Trends {
         Histogram.Counts waits = latency.drain();
         RangeProgress.Backlog backlog = ranges.sample();
         long behindMillis = Math.max(most(all, Vitals::behindMillis), backlog.waitedMillis());
+        StagePaces paces = new StagePaces(context.job(), all);
+        stages = paces.stages();
         Sample sample = new Sample(
                 context.ports().loop().wallMillis(),
                 (int) context.state().members().stream()
@@ -115,7 +121,8 @@ final class Trends {
                 backlog.lag(),
                 behindMillis == 0 && backlog.lag() == RangeStatus.UNKNOWN ? RangeStatus.UNKNOWN : behindMillis,
                 waits.percentileMillis(50),
-                waits.percentileMillis(99));
+                waits.percentileMillis(99),
+                paces.endToEnd());
         keep(seconds, sample, SECONDS_KEPT);
         thisMinute.add(sample);
         if (thisMinute.size() == SECONDS_PER_MINUTE) {
@@ -133,6 +140,8 @@ final class Trends {
     }
 
     private static Sample summary(List<Sample> samples) {
+        List<EndToEnd> known =
+                samples.stream().flatMap(sample -> sample.endToEnd().stream()).toList();
         return new Sample(
                 samples.getLast().wallMillis(),
                 samples.getLast().workers(),
@@ -141,7 +150,16 @@ final class Trends {
                 most(samples, Sample::lag),
                 most(samples, Sample::behindMillis),
                 most(samples, Sample::p50Millis),
-                most(samples, Sample::p99Millis));
+                most(samples, Sample::p99Millis),
+                known.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(new EndToEnd(
+                                known.stream()
+                                                .mapToLong(EndToEnd::eventsPerSecond)
+                                                .sum()
+                                        / known.size(),
+                                most(known, EndToEnd::p50Millis),
+                                most(known, EndToEnd::p99Millis))));
     }
 
     private static <T> long most(List<T> items, ToLongFunction<T> figure) {

@@ -43,7 +43,7 @@ public final class LatencyLog {
     public LatencyLog(TermContext facilities) {
         this.facilities = facilities;
         this.loop = facilities.ports().loop();
-        this.sampler = new Sampler(loop, facilities.tally());
+        this.sampler = new Sampler(loop, facilities.tally(), facilities.features());
         this.startNanos = loop.nanos();
     }
 

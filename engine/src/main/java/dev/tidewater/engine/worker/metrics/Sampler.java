@@ -4,6 +4,8 @@ import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Histogram;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Vitals;
@@ -29,11 +31,13 @@ public final class Sampler {
     private static final int MOST_REJECTS = 3;
     private static final int LONGEST_REASON = 200;
 
-    /** The samples of one commit: each is a timestamp and then a number of events. */
+    /** The samples of one commit: each is a timestamp, a number of events, and the index of a stage's meter. */
     private record Sealed(long[] samples, List<Vitals.Reject> rejects) {}
 
     private final Loop loop;
     private final TermCounters tally;
+    private final FeatureGate features;
+    private final List<StageMeter> stages = new ArrayList<>();
     private final HotKeys hotKeys = new HotKeys();
 
     /** Gaps of a fixed length would keep hitting the same keys of a sender that goes round in order. */
@@ -44,7 +48,7 @@ public final class Sampler {
     private int untilSample = 1;
     private int samplesAtStride;
 
-    private long[] draftSamples = new long[128];
+    private long[] draftSamples = new long[3 * 64];
     private int draftLength;
     private final List<Vitals.Reject> draftRejects = new ArrayList<>();
     private final Deque<Sealed> unpublished = new ArrayDeque<>();
@@ -61,11 +65,19 @@ public final class Sampler {
     private final Histogram latency = new Histogram();
     private final Histogram commitLatency = new Histogram();
 
-    Sampler(Loop loop, TermCounters tally) {
+    Sampler(Loop loop, TermCounters tally, FeatureGate features) {
+        this.features = features;
         this.loop = loop;
         this.tally = tally;
         this.periodStartNanos = loop.nanos();
         this.hotKeysStartNanos = periodStartNanos;
+    }
+
+    public StageMeter meterOf(String stage) {
+        return stages.stream().filter(meter -> meter.isOf(stage)).findFirst().orElseGet(() -> {
+            stages.add(new StageMeter(stages.size(), stage));
+            return stages.getLast();
+        });
     }
 
     /** Counts an event that is done with, and returns whether it is to be given to {@link #sample}. */
@@ -73,7 +85,7 @@ public final class Sampler {
         return --untilSample == 0;
     }
 
-    public void sample(Range range, InputBatch batch, int index) {
+    public void sample(StageMeter stage, Range range, InputBatch batch, int index) {
         hotKeys.count(range, batch, index, gap);
         long timestamp = batch.records().timestamps()[index];
         if (timestamp >= 0) {
@@ -82,6 +94,7 @@ public final class Sampler {
             }
             draftSamples[draftLength++] = timestamp;
             draftSamples[draftLength++] = gap;
+            draftSamples[draftLength++] = stage.index;
         }
         // A burst must not be sampled at the rate that suited the calm before it.
         if (++samplesAtStride > 2 * SAMPLES_PER_PERIOD) {
@@ -119,8 +132,9 @@ public final class Sampler {
     public void onPublished() {
         Sealed commit = unpublished.removeFirst();
         long now = loop.wallMillis();
-        for (int i = 0; i < commit.samples().length; i += 2) {
+        for (int i = 0; i < commit.samples().length; i += 3) {
             periodLatency.add(now - commit.samples()[i], commit.samples()[i + 1]);
+            stages.get((int) commit.samples()[i + 2]).latency.add(now - commit.samples()[i], commit.samples()[i + 1]);
         }
         commit.rejects().stream().limit(MOST_REJECTS - periodRejects.size()).forEach(periodRejects::add);
     }
@@ -136,13 +150,16 @@ public final class Sampler {
             hotKeysStartNanos = now;
         }
         double seconds = (now - periodStartNanos) / 1e9;
+        List<Vitals.OfStage> ofStages =
+                stages.stream().flatMap(meter -> meter.drain(seconds).stream()).toList();
         Vitals vitals = new Vitals(
                 Math.round((tally.events - eventsAtStart) / seconds),
                 Math.round((tally.movedBytes - movedBytesAtStart) / seconds),
                 behindMillis,
                 periodLatency.drain(),
                 hottest,
-                List.copyOf(periodRejects));
+                List.copyOf(periodRejects),
+                features.has(Feature.STAGE_VITALS) ? ofStages : List.of());
         latency.add(vitals.latency());
         setStride(vitals.eventsPerSecond() / SAMPLES_PER_PERIOD);
         // Nor may the calm after a burst wait out the burst's last gap.

@@ -70,11 +70,12 @@ final class LoadMeter {
         turnHadCalls = true;
     }
 
-    void endTurn() {
-        if (turnHadCalls) {
-            periodBusyNanos += clock.getAsLong() - turnStartNanos;
-            turnHadCalls = false;
-        }
+    /** Returns how long it took, or 0 if it had no calls. */
+    long endTurn() {
+        long nanos = turnHadCalls ? clock.getAsLong() - turnStartNanos : 0;
+        periodBusyNanos += nanos;
+        turnHadCalls = false;
+        return nanos;
     }
 
     /** @param latestLag how far the partition goes on beyond the position, or {@link RangeStatus#UNKNOWN} */

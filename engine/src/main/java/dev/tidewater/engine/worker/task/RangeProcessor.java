@@ -42,6 +42,7 @@ import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
+import dev.tidewater.engine.worker.metrics.StageMeter;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class RangeProcessor {
     private final Loop loop;
     private final TermCounters tally;
     private final Sampler sampler;
+    private final StageMeter stageMeter;
     private final DeadLetterWriter rejects;
     private final InputQueue input;
     private final RangeState state;
@@ -106,6 +108,7 @@ public final class RangeProcessor {
         int partition = start.range().partition();
         JobTopology layout = workshop.stages().layout();
         JobCall<?, ?> call = workshop.stages().of(partition);
+        this.stageMeter = sampler.meterOf(call.stage().name());
         this.rejects = new DeadLetterWriter(call.stage(), layout.locate(partition), workshop.draft(), tally);
         this.input = input;
         this.state = state;
@@ -156,6 +159,7 @@ public final class RangeProcessor {
         if (progress != null) {
             workshop.stages().joins().beginTurn(progress);
         }
+        long eventsBefore = tally.events;
         load.beginTurn();
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
@@ -171,7 +175,7 @@ public final class RangeProcessor {
             workshop.committer().commitSoon();
         }
         more |= window.runAhead(deadlineNanos);
-        load.endTurn();
+        stageMeter.onTurn(tally.events - eventsBefore, load.endTurn());
         return more;
     }
 
@@ -435,7 +439,7 @@ public final class RangeProcessor {
         }
         load.count(input.headBatch().hashes()[input.headIndex()]);
         if (sampler.wantsThisEvent()) {
-            sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
+            sampler.sample(stageMeter, sealed.range(), input.headBatch(), input.headIndex());
         }
         input.removeHead();
         tally.events++;

@@ -8,6 +8,8 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.wire.WireFormat;
@@ -37,7 +39,8 @@ class SamplerTest {
                 @Override
                 public void schedule(long delayNanos, Runnable action) {}
             },
-            tally);
+            tally,
+            new FeatureGate(Feature.LATEST_LEVEL));
 
     @Test
     void aFewThousandSamplesStandForABurstOfAnySize() {
@@ -49,6 +52,7 @@ class SamplerTest {
         assertThat(burst.latency().total()).isCloseTo(1_000_000, withinPercentage(1));
         assertThat(burst.latency().percentileMillis(50)).isBetween(25L, 32L);
         assertThat(burst.latency().percentileMillis(99)).isBetween(800L, 1000L);
+        assertThat(burst.stages()).map(Vitals.OfStage::latency).containsExactly(burst.latency());
     }
 
     @Test
@@ -109,7 +113,11 @@ class SamplerTest {
             tally.events++;
             if (sampler.wantsThisEvent()) {
                 samples++;
-                sampler.sample(RANGE, batchOf(key.apply(event), millis - waitMillis.applyAsLong(event)), 0);
+                sampler.sample(
+                        sampler.meterOf("in"),
+                        RANGE,
+                        batchOf(key.apply(event), millis - waitMillis.applyAsLong(event)),
+                        0);
             }
         }
         sampler.onSealed();
