@@ -31,3 +31,19 @@ Looking at it changed three things that no test had noticed:
 
 With that generated job in mid-move, Chromium with no GPU on three cores drew 24 frames a second, had no task over 50 ms, and held
 310 elements. A scene was 690 kB, or 62 kB compressed.
+
+## Several stages
+The headline added up the events of all stages and timed single hops. A job of seven stages showed 10,700 events/s and a median of 34 ms, for 3,000 a second at about 130 ms.
+
+Each heartbeat with vitals now has the events, busy time and latency of each stage that did anything. The leader counts only the inputs' events, and adds the latencies along the slowest path.
+To carry each input's timestamp to the last stage would be exact, but it changes the records between stages and adds bytes to every one, so it was not built.
+
+The `orders` example has two hops. It ran once on two workers at 3,000 records a second, with a client that timed each result. These are medians over 15 s:
+
+| | the client | the old headline | the new |
+| --- | ---: | ---: | ---: |
+| events a second | 3,000 | 5,996 | 2,996 |
+| median | 55 ms | 28 ms | 56 ms |
+| p99 of a second | 82 ms | 57 ms | 105 ms |
+
+A worker does two more additions for each turn of a range, and one more histogram update for each of its thousand samples a second. That was not timed.
