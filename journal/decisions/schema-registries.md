@@ -20,6 +20,9 @@ Only the chosen column was built. The others were judged by reasoning.
 
 Avro's own check of compatibility was not enough. It passes `timestamp-micros` for `timestamp-millis`, and a decimal of another scale, so those schemas wait too.
 
+One use of a codec was missed at first. A restore onto another number of partitions reads the times of unread records on the controller, and passed over those whose
+schema was still being looked up, so it could have made them late. It now waits for the answer. That was found by reading, before any release.
+
 ## Measured
 On 4 shared cores, with a server in the same process and an Avro record of two fields.
 

@@ -41,11 +41,18 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
                 : read(records, index);
     }
 
-    /** The time by which a record is late or not, or {@link WatermarkRule#NONE} if it is bad. */
+    /**
+     * The time by which a record is late or not, or {@link WatermarkRule#NONE} if it is bad.
+     *
+     * @throws UnknownSchemaException only while its schema is pending
+     */
     public long ofEvent(Records records, int index) {
         try {
             return read(records, index);
-        } catch (UnknownSchemaException _) {
+        } catch (UnknownSchemaException unknown) {
+            if (unknown.isPending()) {
+                throw unknown;
+            }
             return WatermarkRule.NONE;
         }
     }

@@ -213,7 +213,7 @@ abstract class UnknownSchemas extends StagedCounts {
         return ByteBuffer.allocate(5).put((byte) 0).putInt(id).array();
     }
 
-    private static byte[] frame(int id, long millis) {
+    static byte[] frame(int id, long millis) {
         return ByteBuffer.allocate(13).put(header(id)).putLong(millis).array();
     }
 }

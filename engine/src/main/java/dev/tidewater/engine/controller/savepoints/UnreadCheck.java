@@ -2,6 +2,7 @@ package dev.tidewater.engine.controller.savepoints;
 
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Obstacle;
 import dev.tidewater.engine.keyspace.Keys;
@@ -83,10 +84,20 @@ final class UnreadCheck {
                 case Result.Ok<Records>(Records records) -> {
                     noteIfHeldBack(partition, offset, records);
                     long watermark = start.highestWatermarkOf(partition);
-                    Optional<String> obstacle = IntStream.range(0, records.count())
-                            .mapToObj(index -> obstacleIn(partition, records, index, watermark))
-                            .flatMap(Optional::stream)
-                            .findFirst();
+                    Optional<String> obstacle;
+                    try {
+                        obstacle = IntStream.range(0, records.count())
+                                .mapToObj(index -> obstacleIn(partition, records, index, watermark))
+                                .flatMap(Optional::stream)
+                                .findFirst();
+                    } catch (UnknownSchemaException pending) {
+                        pending.reason()
+                                .ifPresent(why -> delay.note(
+                                        "cannot read the times of the records that the savepoint has not read: "
+                                                + why));
+                        backoff.retry("a schema is being looked up", () -> read(partition, offset, backoff));
+                        return;
+                    }
                     if (obstacle.isPresent()) {
                         then.accept(obstacle);
                     } else if (records.nextOffset() < start.extentOf(partition).end() && isOfUse(partition)) {
