@@ -3,6 +3,7 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
@@ -12,6 +13,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.StoredExpiry;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -175,11 +177,12 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
         }
 
         @Override
-        void check(StateSpec spec) {
+        protected KeyState holderOf(StateSpec spec) {
             if (!usable.contains(spec.name())) {
                 throw new IllegalStateException("operator " + name + " uses the state '" + spec.name()
                         + "', which an erasure would not find; declare it with inStage(stage -> stage.keeping(...))");
             }
+            return plain;
         }
 
         @Override

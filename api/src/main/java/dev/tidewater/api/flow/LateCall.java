@@ -1,25 +1,22 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.InputRecord;
-import dev.tidewater.api.ListSpec;
-import dev.tidewater.api.ListState;
-import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.MapState;
+import dev.tidewater.api.Counter;
+import dev.tidewater.api.Gauge;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Service;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timers;
-import dev.tidewater.api.ValueSpec;
-import dev.tidewater.api.ValueState;
+import dev.tidewater.api.spi.ForwardingContext;
 import java.util.Optional;
 
 /**
  * The context in which a table's late change takes every branch of its stage, so that any of them can refuse it. Only a join with the
  * table gets the real context. What other branches emit is dropped, and an operator is stopped when it turns to state, timers or a service.
  */
-final class LateCall implements Context {
+final class LateCall extends ForwardingContext {
     /** An error, so that a job is unlikely to catch it. */
     private static final class Stop extends Error {
         private static final long serialVersionUID = 1;
@@ -29,16 +26,16 @@ final class LateCall implements Context {
         }
     }
 
-    private final Context real;
     private boolean stopped;
 
     LateCall(Context real) {
-        this.real = real;
+        super(real);
     }
 
     /** Lets late changes take effect in a sink. */
     static <K, V> Sink<K, V> admittedTo(Sink<K, V> sink) {
-        return (key, value, context) -> sink.accept(key, value, context instanceof LateCall late ? late.real : context);
+        return (key, value, context) ->
+                sink.accept(key, value, context instanceof LateCall late ? late.plain : context);
     }
 
     /** Lets late changes go on to the next branch once an operator has been stopped. */
@@ -70,20 +67,16 @@ final class LateCall implements Context {
         Optional.ofNullable(record.value()).ifPresent(output.valueCodec()::encodeOutput);
     }
 
+    /** Only an amount that is refused reaches the real context. */
     @Override
-    public Optional<InputRecord> inputRecord() {
-        return real.inputRecord();
+    public void count(Counter counter, long amount) {
+        if (amount < 0) {
+            plain.count(counter, amount);
+        }
     }
 
     @Override
-    public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
-        return real.rows(table);
-    }
-
-    @Override
-    public long timestampMillis() {
-        return real.timestampMillis();
-    }
+    public void set(Gauge gauge, double value) {}
 
     @Override
     public Timers timers() {
@@ -96,17 +89,7 @@ final class LateCall implements Context {
     }
 
     @Override
-    public <T> ValueState<T> state(ValueSpec<T> spec) {
-        throw stop();
-    }
-
-    @Override
-    public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
-        throw stop();
-    }
-
-    @Override
-    public <T> ListState<T> state(ListSpec<T> spec) {
+    protected KeyState holderOf(StateSpec spec) {
         throw stop();
     }
 

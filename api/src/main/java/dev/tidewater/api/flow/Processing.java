@@ -1,10 +1,12 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
+import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.GuardedTimers;
 import java.util.List;
 import java.util.Set;
@@ -113,10 +115,11 @@ final class Processing<K, V, R> implements Operator<K, V> {
         }
 
         @Override
-        void check(StateSpec spec) {
+        protected KeyState holderOf(StateSpec spec) {
             if (othersStates.contains(spec.name())) {
                 throw sharing(name, spec.name());
             }
+            return plain;
         }
 
         @Override

@@ -1,19 +1,12 @@
 package dev.tidewater.api.spi;
 
-import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.Counter;
-import dev.tidewater.api.Gauge;
-import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
-import dev.tidewater.api.Output;
-import dev.tidewater.api.OutputRecord;
-import dev.tidewater.api.Service;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
@@ -166,7 +159,7 @@ public final class Expiry {
         }
     }
 
-    private static class States implements KeyState {
+    private static final class States implements KeyState {
         private final Expiry expiry;
         private final KeyState stored;
         private final @Nullable Context context;
@@ -212,57 +205,17 @@ public final class Expiry {
         }
     }
 
-    private static final class Call extends States implements Context {
-        private final Context plain;
+    private static final class Call extends ForwardingContext {
+        private final States states;
 
         Call(Expiry expiry, Context plain, boolean byTimeOfDay) {
-            super(expiry, plain, plain, byTimeOfDay);
-            this.plain = plain;
+            super(plain);
+            this.states = new States(expiry, plain, plain, byTimeOfDay);
         }
 
         @Override
-        public <K, V> void emit(Output<K, V> output, K key, V value) {
-            plain.emit(output, key, value);
-        }
-
-        @Override
-        public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
-            plain.emit(output, record);
-        }
-
-        @Override
-        public Optional<InputRecord> inputRecord() {
-            return plain.inputRecord();
-        }
-
-        @Override
-        public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
-            return plain.rows(table);
-        }
-
-        @Override
-        public long timestampMillis() {
-            return plain.timestampMillis();
-        }
-
-        @Override
-        public void count(Counter counter, long amount) {
-            plain.count(counter, amount);
-        }
-
-        @Override
-        public void set(Gauge gauge, double value) {
-            plain.set(gauge, value);
-        }
-
-        @Override
-        public long bytesSoFar() {
-            return plain.bytesSoFar();
-        }
-
-        @Override
-        public <Q, A> A call(Service<Q, A> service, Q request) {
-            return plain.call(service, request);
+        protected KeyState holderOf(StateSpec spec) {
+            return states;
         }
 
         @Override

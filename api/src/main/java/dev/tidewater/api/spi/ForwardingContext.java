@@ -1,10 +1,11 @@
-package dev.tidewater.api.flow;
+package dev.tidewater.api.spi;
 
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Counter;
 import dev.tidewater.api.Gauge;
 import dev.tidewater.api.InputRecord;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
@@ -17,33 +18,33 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.Optional;
 
-/** Passes everything on to another context, but for timers, and checks each state first. */
-abstract class ForwardingContext implements Context {
-    final Context plain;
+/**
+ * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is
+ * forwarded here and nowhere else. A job has no need of this class.
+ */
+public abstract class ForwardingContext implements Context {
+    protected final Context plain;
 
-    ForwardingContext(Context plain) {
+    protected ForwardingContext(Context plain) {
         this.plain = plain;
     }
 
-    /** Throws if the state may not be used. */
-    abstract void check(StateSpec spec);
+    /** Gives what a state is to be opened from, or throws if it may not be used. */
+    protected abstract KeyState holderOf(StateSpec spec);
 
     @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
-        check(spec);
-        return plain.state(spec);
+        return holderOf(spec).state(spec);
     }
 
     @Override
     public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
-        check(spec);
-        return plain.state(spec);
+        return holderOf(spec).state(spec);
     }
 
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
-        check(spec);
-        return plain.state(spec);
+        return holderOf(spec).state(spec);
     }
 
     @Override
