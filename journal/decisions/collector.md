@@ -65,7 +65,22 @@ With the plain job, [the worst seconds of a move were G1's marking](two-cores-in
 | --- | --- |
 | Run the marking thread as `SCHED_IDLE` | Not built. A process without privileges cannot undo it, so on a machine that stays full, marking would never end. |
 | Fewer objects | [Built later](flat-keys.md). A shorter cycle would still come at the worst time. |
-| **A fixed threshold, and cycles that the worker asks for** | Chosen. G1's own threshold is 70% of the heap. `EarlyCollections` asks for a cycle once a fifth of the free heap has filled and the engine's thread has been mostly idle for three seconds. |
+| **A fixed threshold, and cycles that the worker asks for** | Chosen. G1's own threshold is 60% of the heap, and was 70% at first. `EarlyCollections` asks for a cycle once a fifth of the free heap has filled and the engine's thread has been mostly idle for three seconds. |
 
-A worker that is never calm gets only the fixed threshold, which leaves 600 MB for a cycle to finish in. We tried that with one worker confined to one core, 600,000 meters that do not fit its cache, and no idle time for five minutes.
+A worker that is never calm gets only the fixed threshold, which at 70% left 600 MB for a cycle to finish in. We tried that with one worker confined to one core, 600,000 meters that do not fit its cache, and no idle time for five minutes.
 Cycles took up to 11.5 s, the heap reached 1,761 MB of 2,048, and there was no full collection. There was none in the runs on separate machines that we counted, either.
+
+## A backlog of cold keys
+Later, workers on separate machines did have full collections, while they caught up with a backlog of misses. One took 1.24 s, and its worker was fenced as silent. Only 720 MB were live, but the heap stood at 1,870 MB all through the mixed collections.
+Once the pause goal is out of reach, a mixed collection takes its minimum, which was a 256th of the candidates or about 6 MB. Such a worker promotes more than that each time, and no marking can start until the phase ends.
+
+We ran 200,000 meters against a cache that holds half of them, with a heap of 1 GB, on two cores that the broker and the sender shared. Quarter hours kept beginning in a backlog. Rows ran side by side in pairs, once each, and results were only counted.
+
+| cache | mixed collections a phase, at most; threshold | heap in the backlog, MB | mixed pauses: p90; p99, ms |
+| --- | --- | --- | --- |
+| [flat keys](flat-keys.md) | 256; 70% | 600 to 750 | 25; 49 |
+| flat keys | 32; 70% | 510 to 745 | 33; 67 |
+| pages as objects | 256; 70% | 590 to 745 | 32; 54 |
+| **flat keys** | **32; 60%** | 490 to 640 | 27; 40 |
+
+None of these had a full collection, so they show the margin and do not reproduce the failure. The last row ran half as many marking cycles again. Its events cost 54 and 31 µs in two phases, beside 55 and 39 for the row above it.
