@@ -85,4 +85,20 @@ Of 16 µs at a steady rate on the busy machine, calls took 3.5, flushes 2.4, com
 Sorting and merging groups, which a flush from pages would save, was about 1 µs, and such a flush would read the pages on the engine's thread. Copying a commit's bytes was under 0.3 µs.
 
 The worker's JVM options, which [protect moves](cold-workers.md), cost about a sixth of an event. With them a capturing lambda is allocated through a native call, probably because of `PerMethodTrapLimit=0`.
-De-duplication by random ids is as slow as it was, since an SST file's filter has no map keys.
+De-duplication by random ids has [a page of its own](entry-filters.md).
+
+## A second round
+[Flat keys](flat-keys.md) came first. The figures here are single runs of the unchecked driver on two cores of a busy machine, with the first command's load.
+
+| change | by itself |
+| --- | --- |
+| A flush sorts and visits its groups once for both families, compares names as they are encoded, and compresses blocks in place. | the flushing threads: 1.1 to 1.4 → 0.6 µs an event, beside an unchanged 1.0 for the Kafka thread. The earlier runs had a longer history. |
+| A batch of loads is read in the order of its keys' hashes. | 20,000 timers in `BacklogTest`: 24,553 → 3,451 reads. Flat keys had raised that from 17,328, because a cache that holds more writes larger files. |
+| The compiler's usual traps. | Nothing that showed above the noise, so they stay off. |
+
+**Both targets are still missed.** In a backlog the engine's thread takes about 3 µs, of which the job and its codecs are 1.2 and waiting for memory 0.5. Compression takes 0.8, flushes and compactions 1.1, and the collector 0.3.
+At 15,000 events/s the engine's and the Kafka threads take 8 µs more than that. It goes on 40 commits a second: system calls and wake-ups 3, zstd on small batches 1, sealing 1, and ticks, heartbeats and answers 2.
+A selector on the engine's thread would save about 1 of those, and was not built. A flush from pages would save at most the 0.6 µs that flushes now cost, and was not built either.
+
+Query 5 was as slow with flat keys as without: a p99 of 721 and 703 ms, on one worker at 6,000 events/s. Its profile is flat too. Every count of a window goes through one key of the second stage, as JSON,
+so we expect that 150 ms needs those counts combined before the `keyBy`.

@@ -10,13 +10,22 @@ back was given every key, and the plans that followed moved 224% of them.
 | The worker reports a hash of each file's name while it has no ranges | Chosen. Names are unique for ever, the leader knows each range's files, and a new leader simply hears them again |
 
 Its weakness is that files are sparse, and Java cannot ask how much of one is there. Two neighbours can each have a part of the same file. Any flush since the cut tells them apart.
+So does `LastRanges`, which the controller keeps in memory: what each id held when its last term ended. That is only a hint, and counts only if the worker still has most of those files.
 
 On real processes, with four workers, 1.3 GiB of imported state, no load, and a store that answers in 30 to 80 ms:
 
 | | plans | copied |
 | --- | --- | --- |
 | One worker killed, and back after 19 s | 2 | Nothing by that worker, and it landed in 1.2 s. The survivors had fetched all of its state by then |
-| All four killed | 1 | 17%: two workers that had parts of one file were given each other's halves. The other two copied nothing. Such a tie now goes to the worker with fewer other files, which has not been rerun |
+| All four killed | 1 | 17%: two workers that had parts of one file were given each other's halves. The other two copied nothing. |
+
+Later we killed all four workers of a job with 679 MiB of imported state in six partitions, so that two pairs of neighbours shared files. The store was a directory, and there was no load.
+
+| how a tie between neighbours is broken | copied in each restart |
+| --- | --- |
+| The worker with fewer other files | 34%, 16% |
+| The ids of the ended terms that still own one of the range's epochs | 16%, 0. Workers that are killed together can be fenced apart, and the first restart had a failover in between. We suppose that this retired the epochs in question |
+| **The ranges that each id last held, the earliest to fail first** | 0, 0, 0; the last with a failover in between |
 
 **Survivors do not wait for a worker that may come back.** Until a failover has landed, every miss goes to the store. So they copy for as long as the worker is away,
 and the aim of copying 2% in all is met only by the worker that returns.

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Range;
@@ -49,6 +50,22 @@ class RestartsTest extends StagedJob {
 
         assertAllAreHomeAndCopiedNothing(cluster.workers());
         assertThat(status().plan().number()).isEqualTo(firstPlan + 1);
+    }
+
+    @Test
+    void neighboursThatShareTheirFilesEachGetTheirOwnPartBack() {
+        operator.client().command(new Command.Rescale(7), _ -> {});
+        await("the rescale", () -> status().plan().number() > firstPlan);
+        progress.await("the job to be at rest", progress::unrest);
+        world.timeline().runFor(3 * Timeline.SECONDS);
+        atFirst = owners();
+        firstPlan = status().plan().number();
+
+        cluster.machines().forEach(Machine::kill);
+        cluster.machines().forEach(cluster::boot);
+        world.timeline().runFor(10 * Timeline.SECONDS);
+
+        assertAllAreHomeAndCopiedNothing(cluster.workers());
     }
 
     @Test

@@ -40,6 +40,7 @@ public final class ControlState {
 
     // Terms and epochs begin in the order of their numbers, so these two are sorted.
     private final Map<Term, Member> members = new LinkedHashMap<>();
+    private final LastRanges lastRanges = new LastRanges();
     private final Map<Epoch, EpochState> tenures = new LinkedHashMap<>();
     private final Map<Epoch, Checkpoint> fallbacks = new LinkedHashMap<>();
     private final SchemaIndex schemas = new SchemaIndex();
@@ -132,6 +133,9 @@ public final class ControlState {
             case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
+                lastRanges.onTermEnded(
+                        member(term).id(),
+                        tenuresOf(term).map(EpochState::range).toList());
                 remove(member(term));
                 tails.onTermEnded(term);
                 outputs.onTermEnded(term);
@@ -341,6 +345,10 @@ public final class ControlState {
     /** For each journal partition ever used, where the last term to end there was fenced. */
     public List<Long> journalEnds() {
         return journalEnds;
+    }
+
+    public LastRanges lastRanges() {
+        return lastRanges;
     }
 
     public Collection<Member> members() {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Report;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -39,7 +41,8 @@ final class Leftovers {
 
     /**
      * The workers that have most of the bytes of some stretch of a range, and first the one that has the most. Neighbours can each have
-     * a part of the same file. If no later flush tells them apart, the one with fewer other files is likelier to have this part.
+     * a part of the same file. So before them come the workers that held a stretch in their last term, and still have most of its files. Failing
+     * that, the one with fewer other files is likelier to have this part.
      */
     List<Holding.Copy> copiesOf(EpochState tenure) {
         if (holders.isEmpty()) {
@@ -52,13 +55,33 @@ final class Leftovers {
                     .forEach(holder ->
                             held.computeIfAbsent(holder, _ -> new ArrayList<>()).add(layer));
         }
-        return held.entrySet().stream()
+        Stream<Holding.Copy> byFilesAlone = held.entrySet().stream()
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
                 .sorted(Comparator.comparingInt(own -> filesOf(own.getKey()).size()))
                 .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
                 .map(own -> new Holding.Copy(
-                        leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()))
-                .toList();
+                        leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()));
+        Stream<Holding.Copy> ofLastOwners = ofLastOwners(tenure.range(), held.keySet())
+                .filter(copy -> 2 * bytesOf(within(copy.slice(), held.getOrDefault(copy.holder(), List.of())))
+                        > bytesOf(within(copy.slice(), layers)));
+        return Stream.concat(ofLastOwners, byFilesAlone).distinct().toList();
+    }
+
+    /** The one that failed first comes first, since the others may only just have been given its ranges. */
+    private Stream<Holding.Copy> ofLastOwners(Range range, Set<Term> workers) {
+        Map<Long, List<Holding.Copy>> inOrder = new TreeMap<>();
+        for (Term worker : workers) {
+            state.lastRanges()
+                    .of(state.member(worker).id())
+                    .ifPresent(last -> inOrder.put(
+                            last.order(),
+                            last.ranges().stream()
+                                    .filter(its -> its.partition() == range.partition()
+                                            && its.slice().overlaps(range.slice()))
+                                    .map(its -> new Holding.Copy(its.slice().intersect(range.slice()), worker))
+                                    .toList()));
+        }
+        return inOrder.values().stream().flatMap(List::stream);
     }
 
     private List<Integer> filesOf(Term worker) {
