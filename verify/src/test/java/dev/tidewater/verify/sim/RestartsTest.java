@@ -1,9 +1,9 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.protocol.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Machine;
