@@ -174,7 +174,7 @@ final class Candidates {
     }
 
     boolean hasOrphans() {
-        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.isAlive(tenure.owner()));
+        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.canKeepRanges(tenure.owner()));
     }
 
     int wanted() {

@@ -45,8 +45,9 @@ final class Holdings {
         return current(loads.history()::recent);
     }
 
-    boolean isOverloaded() {
-        return loads.isOverloaded();
+    /** Whether a worker is behind, and the figures say why. In a move or a failover they show mostly that, and not the keys' own load. */
+    boolean needsLevelling() {
+        return loads.isOverloaded() && loads.isSettled();
     }
 
     /** Whether it is so already, and needs no new epoch. */
@@ -113,7 +114,7 @@ final class Holdings {
     private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load, Leftovers leftovers) {
         return new Holding(
                 tenure.range(),
-                Optional.of(tenure.owner()).filter(roster::isAlive),
+                Optional.of(tenure.owner()).filter(roster::canKeepRanges),
                 load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
                 load.map(known -> hotKeysOf(tenure.range().partition(), known)).orElse(List.of()),
                 bytesOf(tenure),
