@@ -22,13 +22,24 @@ Only the last was built. The costs of the others are counted from the code, not 
   That offset is for each key hash, since the ranges of one partition stop at different offsets, and a stage without event time has read past records of the new number by then.
 - **Evidence of a missed number comes too late.** We meant to block at the first record that fits only a number in between. By then the same producer's next record may have been applied. So the job asks unless a worker was watching.
 - **Five seconds was too long to count as watching.** A check on real processes paused the workers for two seconds while the topic went from 4 to 6 to 12. The job followed to 12, and rejected 33 sound events while it was healthy.
-  A look now counts only if the last was on time, and the worker has not been paused since. Our first limit for that, 1.5 s, had a quiet job ask for no reason, since its looks are two seconds apart. We did not also block on every record that fits a number in between, since a third of true strays do after 40 to 60, and each would stop a range. Rejected keys that fit one such number are reported.
+  A look now counts only if the last was on time, and the worker has not been paused since. Our first limit for that, 1.5 s, had a quiet job ask for no reason, since its looks are two seconds apart. We did not also block on every record that fits a number in between, since a third of true strays do after 40 to 60, and each would stop a range. A range blocks once the rejected keys fit one such number beyond chance, which takes 12 keys for 6 partitions and 6 for 50.
 - **No reader can order a key that comes back.** Between two reads, a partition may get a key's first and third record and another partition its second, which looks the same as two old records and a new one. The model finds that at once without `askBeforeComeback`.
   So a second growth to no multiple needs the first to be over, or an operator's word.
 - The first simulated runs hung in 33 of 60 seeds, since the leader sent no assignment when it had logged the starts.
 
 ## Figures
-`GrowingInputTest` holds the simulated switch to half a second.
+The metering job went from 40 partitions to 60 under 4,000 readings a second for 20,000 meters, each of which makes a notice. Two Java producers shared the meters; one learnt the number within a second, and the other after nine.
+Two workers, the controller, one broker and the load shared four cores of a busy machine. Latency is from a send to the notice. There was one run of each kind, and every notice came once.
+
+| | p99 before, ms | worst second's p99 | p99 after 14 to 24 s | workers' cores before | after |
+| --- | --- | --- | --- | --- | --- |
+| 40 to 60 | 48 | 691 | 66 | 0.67 | 1.03 |
+| no growth | 50 | 53 | 48 | 0.66 | 0.66 |
+
+So the switch added about 640 ms for two seconds, which misses the aim of 500. The workers used 1.7 to 1.9 cores meanwhile. We take that for code that runs for the first time, but did not profile it. An earlier run, whose load generator
+logged every request, had a worst second of 779 ms. `GrowingInputTest` holds the simulated switch, where code costs nothing, to half a second.
+
+Afterwards an event cost half as much again. At this low rate the cost is mostly that of a round, and a range now has three queues. We have not measured a full load, or a multiple.
 
 ## `--ask-on-growth`
 Once a job has followed its input, each range is at its own offset in each partition, and no savepoint of it can be regrouped on that topic. An operator who wants the keys moved, say before 40 becomes 41, must be able to keep the job from following.

@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
  *
  * <p>So home 0 reads partition 0 in generation 0, and partitions 2 and 4 in generation 1. One producer's records of one key never go from a
  * later generation to an earlier one. Partitions here are numbered as Kafka numbers them.
+ *
+ * <p>A number that the job had <em>missed</em> is appended when it comes to light, and then the present one again, as in 4, 12, 6, 12. It
+ * places only records that no other number does.
  */
 public final class PartitionHistory {
     private final List<Growth> growths;
@@ -58,7 +61,27 @@ public final class PartitionHistory {
 
     /** The numbers between those that it has, which the topic may have had unnoticed. */
     public IntStream countsInBetween() {
-        return IntStream.range(homes(), partitions()).filter(count -> Arrays.binarySearch(counts, count) < 0);
+        return IntStream.range(homes(), partitions()).filter(count -> !hasHad(count));
+    }
+
+    public boolean hasHad(int count) {
+        return IntStream.of(counts).anyMatch(each -> each == count);
+    }
+
+    public boolean wasMissed(int generation) {
+        return generation > 0 && counts[generation] < counts[generation - 1];
+    }
+
+    /** The source, and its home, that takes the records of a partition which no number explains. */
+    public boolean takesStrays(int home, Source source) {
+        int partition = source.partition();
+        return partition % homes() == home
+                && IntStream.range(0, source.generation()).allMatch(earlier -> counts[earlier] <= partition);
+    }
+
+    /** The most homes that read any one partition, which is how many times more often its records are fetched than before it grew. */
+    public int mostReaders() {
+        return (int) homesReading(0).count();
     }
 
     /** The part that an epoch goes by. */
@@ -110,18 +133,16 @@ public final class PartitionHistory {
      */
     int generationOf(int hash, int partition, int latest) {
         int generation = latest;
-        while (generation >= 0 && Integer.remainderUnsigned(hash, counts[generation]) != partition) {
+        while (generation >= 0 && (Integer.remainderUnsigned(hash, counts[generation]) != partition || wasMissed(generation))) {
             generation--;
+        }
+        for (int missed = 1; generation < 0 && missed <= latest; missed++) {
+            generation = Integer.remainderUnsigned(hash, counts[missed]) == partition ? missed : -1;
         }
         while (generation > 0 && Integer.remainderUnsigned(hash, counts[generation - 1]) == partition) {
             generation--;
         }
         return generation;
-    }
-
-    /** The generation in which a partition was created. */
-    int firstGenerationOf(int partition) {
-        return (int) IntStream.of(counts).filter(count -> count <= partition).count();
     }
 
     private static int gcd(int one, int other) {

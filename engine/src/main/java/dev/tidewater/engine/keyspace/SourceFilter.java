@@ -25,8 +25,7 @@ public final class SourceFilter {
         this.partitioner = partitioner;
         this.home = home;
         this.source = source;
-        this.takesStrays = source.partition() % history.homes() == home
-                && source.generation() == history.firstGenerationOf(source.partition());
+        this.takesStrays = history.takesStrays(home, source);
         this.starts = history.growths().stream()
                 .map(growth -> growth.startsIn(source.partition()))
                 .toList();

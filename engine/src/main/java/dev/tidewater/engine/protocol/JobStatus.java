@@ -88,9 +88,10 @@ public record JobStatus(
             @Embedded StageIds ids,
             @Field(5) boolean eventTime,
             @Field(6) List<String> senders,
-            @Field(value = 380, optional = true) int addedPartitions) {
+            @Field(value = 380, optional = true) int addedPartitions,
+ @Field(value = 381, optional = true) int readFactor) {
         public Stage(String name, String topic, StageIds ids, boolean eventTime, List<String> senders) {
-            this(name, topic, ids, eventTime, senders, 0);
+            this(name, topic, ids, eventTime, senders, 0, 1);
         }
 
         /** How far a range has come in its own partition, or {@link RangeStatus#UNKNOWN}. */

@@ -57,6 +57,26 @@ class PartitionHistoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"4,12,6,12", "4,8,24,12,24", "4,24,6,24,12,24"})
+    void aMissedNumberTakesItsRecordsToTheirHomeAndLeavesAllOthersWhereTheyWere(String counts) {
+        PartitionHistory history = historyOf(counts);
+        int missed = history.growths().size() - 1;
+        for (int number = 0; number < 300; number++) {
+            byte[] key = Codecs.STRING.encode("k" + number);
+            for (int partition = 0; partition < history.partitions(); partition++) {
+                List<Taker> before = takersOf(history, key, partition, missed - 1);
+                assertThat(takersOf(history, key, partition, 100)).hasSize(1);
+                if (partition < history.growths().get(missed - 1).partitions()
+                        && !history.takesStrays(before.getFirst().home(), before.getFirst().source())) {
+                    assertThat(takersOf(history, key, partition, missed)).isEqualTo(before);
+                }
+            }
+            int sentTo = partitionOf(key, history.growths().get(missed - 1).partitions());
+            assertThat(takersOf(history, key, sentTo, 100)).extracting(Taker::home).containsExactly(partitionOf(key, 4));
+        }
+    }
+
     private static List<Taker> takersOf(PartitionHistory history, byte[] key, int partition, long offset) {
         return IntStream.range(0, history.homes())
                 .boxed()

@@ -14,6 +14,7 @@ import java.util.Optional;
  *
  * @param firstPartition the number that the job's ranges give to partition 0 of the topic
  * @param addedPartitions those that the topic has gained since the job began, which have no ranges of their own
+ * @param readFactor up to how many times as often its records are fetched for that, if that is more than once
  * @param lag the records from each partition's slowest range to its end, or -1 if that is not known
  * @param watermark the lowest of its ranges'; empty without event time, and until every range has one
  * @param watermarkLagMillis how far that is behind the time of day; negative if it is in the future
@@ -26,6 +27,7 @@ public record StageProgress(
         int firstPartition,
         int partitions,
         Optional<Integer> addedPartitions,
+ Optional<Integer> readFactor,
         long eventsPerSecond,
         long lag,
         Optional<Long> watermark,
@@ -71,7 +73,7 @@ public record StageProgress(
                 stage.topic(),
                 stage.ids().idOf(0),
                 stage.partitions(),
-                Optional.of(stage.addedPartitions()).filter(added -> added > 0),
+                Optional.of(stage.addedPartitions()).filter(added -> added > 0), Optional.of(stage.readFactor()).filter(factor -> factor > 1),
                 ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
                 RangeStatus.lagOf(ranges),
                 watermark,

@@ -125,16 +125,30 @@ class GrowingInputTest {
     }
 
     @Test
-    void aProducerThatGoesByANumberWhichCameAndWentUnseenIsNamed() {
+    void aProducerThatGoesByANumberWhichCameAndWentUnseenBlocksItsRangesUntilThatIsTakenUp() {
         start(Tallies.job(UNTIMED, scenario.partitioner()));
+        List<Integer> counted = new ArrayList<>();
+        cluster.kafka().observe((partition, _, entry) -> {
+            if (partition.topic().equals(Tallies.RESULTS)) {
+                String result = new String(Objects.requireNonNull(entry.value()), StandardCharsets.UTF_8);
+                counted.add(Integer.parseInt(result.split(" ", -1)[1]));
+            }
+        });
         grow(6);
         senders.learn(1);
         grow(12);
+        senders.learn(2);
         awaitNoProblem();
 
-        IntStream.range(0, 400).forEach(key -> senders.send(1, "k" + key));
+        IntStream.range(0, 3000).forEach(event -> senders.send(event % 3, "k" + event / 3));
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater follow-input --stage tallied --partition-counts 6");
+        world.timeline().runFor(5 * SECONDS);
+        assertThat(follow(true, 6).text()).contains("stay in the dead letters");
+        awaitNoProblem();
 
-        assertThat(awaitProblem(InputProblem.INPUT_MISPLACED).text()).contains("over 6 partitions");
+        assertThat(deadLetters.size()).isBetween(1, 12 * scenario.workers());
+        assertThat(Stream.concat(counted.stream(), deadLetters.stream().map(Tallies::idOf)).sorted())
+                .containsExactlyElementsOf(IntStream.range(0, 3000).boxed().toList());
     }
 
     @Test

@@ -1,5 +1,9 @@
 package dev.tidewater.engine.controller.remedies;
 
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.PartitionIds;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -94,6 +98,10 @@ public final class GrowthFollower {
                 .distinct()
                 .sorted()
                 .toList();
+        List<Integer> unknown = request.counts().stream().filter(count -> !input.history().hasHad(count)).toList();
+        if (seen.isEmpty() && unknown.size() == 1 && input.history().countsInBetween().anyMatch(unknown::contains)) {
+            return assessMissed(stage, unknown.getFirst());
+        }
         if (seen.isEmpty()) {
             return new Assessment.Refused("no worker has seen topic " + input.topic() + " with more than the "
                     + input.topicPartitions() + " partitions that the job reads");
@@ -112,8 +120,7 @@ public final class GrowthFollower {
                             .formatted(input.topic(), input.topicPartitions(), seen.getLast(), seen));
         }
         if (!isReady(stage)) {
-            return new Assessment.Refused(
-                    "some range of stage " + input.stage() + " is waiting for an owner; try again when it has one");
+            return notReady(input);
         }
         StringJoiner text = new StringJoiner(" ");
         text.add("Stage %s reads all %d partitions of %s, and keeps its state."
@@ -128,6 +135,21 @@ public final class GrowthFollower {
         }
         doubtAboutOrder(stage, counts).ifPresent(text::add);
         return new Assessment.Possible(text.toString(), () -> propose(stage, counts));
+    }
+
+    private Assessment assessMissed(int stage, int count) {
+        JobTopology.Input input = inputOf(stage);
+        if (!isReady(stage)) {
+            return notReady(input);
+        }
+        return new Assessment.Possible(
+                ("Stage %s also takes the records of %s that were sent by %d partitions, and keeps its state. Those that it has rejected stay in the dead letters."
+                        + " It may have applied later events of the same producers and keys, or closed windows, before the rest.").formatted(input.stage(), input.topic(), count),
+                () -> propose(stage, List.of(count, input.topicPartitions())));
+    }
+
+    private static Assessment notReady(JobTopology.Input input) {
+        return new Assessment.Refused("some range of stage " + input.stage() + " is waiting for an owner; try again when it has one");
     }
 
     private void followIfSafe(int stage, List<GrowthSighting> sightings) {
@@ -186,12 +208,7 @@ public final class GrowthFollower {
         JobTopology.Input input = inputOf(stage);
         List<Growth> growths = new ArrayList<>(input.state().growths());
         counts.forEach(count -> growths.add(Growth.proposed(count, new Epoch(state.nextEpoch()))));
-        LOG.info(
-                "Topic {} has grown from {} partitions to {}, and stage {} follows it",
-                input.topic(),
-                input.topicPartitions(),
-                counts.getLast(),
-                input.stage());
+        LOG.info("Stage {} follows topic {} from {} partitions through {}", input.stage(), input.topic(), input.topicPartitions(), counts);
         decide(stage, growths);
         planning.renew(
                 epochsOf(stage).filter(EpochState::isCurrent).toList(),
@@ -207,14 +224,19 @@ public final class GrowthFollower {
                         && epoch.successors().stream().anyMatch(next -> next.compareTo(first) >= 0))
                 .toList();
         if (last.stream().allMatch(EpochState::isClosed)) {
-            List<Growth.Start> starts = GrowthStarts.after(
-                    last.stream().map(epoch -> epoch.closing().orElseThrow()).toList(),
-                    state.layout().ids());
-            decide(
-                    stage,
-                    growths.stream()
-                            .map(growth -> growth.awaitsStarts() ? growth.startingAt(starts) : growth)
-                            .toList());
+            List<Checkpoint> closings = last.stream().map(epoch -> epoch.closing().orElseThrow()).toList();
+            PartitionHistory history = inputOf(stage).history();
+            PartitionIds ids = state.layout().ids();
+            List<Growth> started = new ArrayList<>(growths);
+            for (int i = 0; i < growths.size(); i++) {
+                if (growths.get(i).awaitsStarts()) {
+                    List<Growth.Start> starts = history.wasMissed(i + 1)
+                            ? GrowthStarts.afterStrays(closings, ids, history, growths.get(i - 1))
+                            : GrowthStarts.after(closings, ids);
+                    started.set(i, growths.get(i).startingAt(starts));
+                }
+            }
+            decide(stage, started);
         }
     }
 

@@ -1,5 +1,12 @@
 package dev.tidewater.engine.controller.remedies;
 
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.Source;
+import java.util.function.BiPredicate;
+import dev.tidewater.engine.keyspace.Keys;
+import java.util.Objects;
+import dev.tidewater.engine.keyspace.Slice;
+
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -20,9 +27,29 @@ final class GrowthStarts {
 
     /** @param closings of the last epochs from before the growth, which hold each key of the stage once */
     static List<Growth.Start> after(List<Checkpoint> closings, PartitionIds ids) {
-        Map<Integer, List<SlicePosition>> byPartition = new TreeMap<>();
+        return furthest(closings, ids, (_, _) -> true, new TreeMap<>());
+    }
+
+    /**
+     * For a number that was missed. Its records were strays so far, so only the sources that take those have passed any. It cannot count
+     * sooner than the growth before it does.
+     */
+    static List<Growth.Start> afterStrays(List<Checkpoint> closings, PartitionIds ids, PartitionHistory history, Growth before) {
+        Map<Integer, List<SlicePosition>> floors = new TreeMap<>();
+        before.starts().forEach(start -> floors.computeIfAbsent(start.partition(), _ -> new ArrayList<>())
+                .add(new SlicePosition(
+                        new Slice(start.fromHash(), Objects.requireNonNullElse(before.startsIn(start.partition()).higherKey(start.fromHash()), Keys.HASH_LIMIT)),
+                        start.offset(),
+                        0)));
+        return furthest(closings, ids, history::takesStrays, floors);
+    }
+
+    private static List<Growth.Start> furthest(
+            List<Checkpoint> closings, PartitionIds ids, BiPredicate<Integer, Source> counts, Map<Integer, List<SlicePosition>> byPartition) {
         for (Checkpoint closing : closings) {
-            closing.sources(ids.indexOf(closing.range().partition()))
+            int home = ids.indexOf(closing.range().partition());
+            closing.sources(home)
+                    .filter(source -> counts.test(home, source))
                     .forEach(source -> byPartition
                             .computeIfAbsent(source.partition(), _ -> new ArrayList<>())
                             .addAll(closing.in(source).segments()));

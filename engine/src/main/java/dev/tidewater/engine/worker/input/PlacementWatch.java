@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.keyspace.Keys;
+
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.MisplacedKeys;
 import dev.tidewater.engine.keyspace.PartitionHistory;
@@ -11,7 +14,7 @@ import java.util.Optional;
 
 /**
  * Says when the misplaced records that one worker rejects for a stage are more than strays: either another client's hash fits them, or
- * they are a large share of the input. They are rejected all the same.
+ * they are a large share of the input. They are rejected all the same, unless they fit a number of partitions that the job has missed.
  */
 public final class PlacementWatch {
     /** Longer than the alert for an unhealthy job waits, so that a sender which runs once a day is noticed too. */
@@ -32,6 +35,10 @@ public final class PlacementWatch {
     private long placed;
     private long misplaced;
     private long halvedNanos;
+
+    /** A number of partitions by which some producer surely sends, and which the job has not seen; or 0. */
+    private int missedCount;
+
     private boolean hasNews;
     private boolean isTroubled;
     private long foundNanos;
@@ -45,8 +52,9 @@ public final class PlacementWatch {
     }
 
     void follow(PartitionHistory latest) {
-        if (latest.partitions() > history.partitions()) {
+        if (latest.growths().size() > history.growths().size()) {
             history = latest;
+            missedCount = latest.hasHad(missedCount) ? 0 : missedCount;
             keys = newKeys();
         }
     }
@@ -68,6 +76,25 @@ public final class PlacementWatch {
         misplaced++;
         hasNews = true;
         keys.add(records.data(), records.keyStarts()[index], records.keyLengths()[index], partition);
+        if (history.hasGrown() && missedCount == 0) {
+            // At once, since a tick can hold thousands of such records.
+            Optional<MisplacedKeys.Placement> found = keys.placement();
+missedCount = found.map(MisplacedKeys.Placement::partitions).filter(count -> !history.hasHad(count)).orElse(0);
+            keys = missedCount > 0 || (found.isEmpty() && keys.count() >= MAX_UNEXPLAINED_KEYS) ? newKeys() : keys;
+        }
+    }
+
+    /** Why a misplaced record must wait rather than be rejected, if it must. */
+    public Optional<Problem> objectionToRejecting(Records records, int index, int partition) {
+        if (missedCount == 0
+                || Keys.partition(stage.partitioner(), records.data(), records.keyStarts()[index], records.keyLengths()[index], missedCount) != partition) {
+            return Optional.empty();
+        }
+        String command = "tidewater follow-input --stage %s --partition-counts %d".formatted(CallSite.quoted(stage.name()), missedCount);
+        return Optional.of(InputProblem.INPUT_GREW
+                .of(stage.input(), ("a producer spreads the records of topic %s over %d partitions, a number that the job has not seen it have."
+                        + " The first few were rejected as misplaced. To take the rest, run '%s', and then send those dead letters again").formatted(stage.input(), missedCount, command))
+                .withRemedy(command));
     }
 
     void tick(long nowNanos) {
@@ -105,12 +132,6 @@ public final class PlacementWatch {
     Optional<Problem> problem() {
         if (!isTroubled) {
             return Optional.empty();
-        }
-        if (culprit.isPresent() && culprit.get().partitions() < history.partitions()) {
-            return Optional.of(InputProblem.INPUT_MISPLACED.of(
-                    stage.input(),
-                    "rejects records of topic %s, since a producer spreads them over %d partitions, a number that the job has not seen the topic have. Restart that producer, and send the dead letters again"
-                            .formatted(stage.input(), culprit.get().partitions())));
         }
         String cause = culprit.map(way ->
                         "a producer partitions them by " + way.partitioner().name())

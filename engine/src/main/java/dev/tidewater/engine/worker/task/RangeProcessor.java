@@ -561,6 +561,11 @@ public final class RangeProcessor {
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
+        Optional<Problem> objection = placement.objectionToRejecting(batch.records(), index, siteOfHead().partition().index());
+        if (objection.isPresent()) {
+            blockage.block(siteOfHead(), objection.get(), null);
+            return false;
+        }
         boolean rejected = home.partitionCheck().isUnchangedAfter(batch)
                 && reject(batch.records(), index, rejectsOfHead().misplaced());
         if (rejected) {
