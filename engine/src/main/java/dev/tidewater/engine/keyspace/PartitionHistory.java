@@ -2,7 +2,6 @@ package dev.tidewater.engine.keyspace;
 
 import dev.tidewater.api.Partitioner;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -133,7 +132,8 @@ public final class PartitionHistory {
      */
     int generationOf(int hash, int partition, int latest) {
         int generation = latest;
-        while (generation >= 0 && (Integer.remainderUnsigned(hash, counts[generation]) != partition || wasMissed(generation))) {
+        while (generation >= 0
+                && (Integer.remainderUnsigned(hash, counts[generation]) != partition || wasMissed(generation))) {
             generation--;
         }
         for (int missed = 1; generation < 0 && missed <= latest; missed++) {

@@ -89,7 +89,7 @@ public record JobStatus(
             @Field(5) boolean eventTime,
             @Field(6) List<String> senders,
             @Field(value = 380, optional = true) int addedPartitions,
- @Field(value = 381, optional = true) int readFactor) {
+            @Field(value = 381, optional = true) int readFactor) {
         public Stage(String name, String topic, StageIds ids, boolean eventTime, List<String> senders) {
             this(name, topic, ids, eventTime, senders, 0, 1);
         }

@@ -68,12 +68,15 @@ class PartitionHistoryTest {
                 List<Taker> before = takersOf(history, key, partition, missed - 1);
                 assertThat(takersOf(history, key, partition, 100)).hasSize(1);
                 if (partition < history.growths().get(missed - 1).partitions()
-                        && !history.takesStrays(before.getFirst().home(), before.getFirst().source())) {
+                        && !history.takesStrays(
+                                before.getFirst().home(), before.getFirst().source())) {
                     assertThat(takersOf(history, key, partition, missed)).isEqualTo(before);
                 }
             }
             int sentTo = partitionOf(key, history.growths().get(missed - 1).partitions());
-            assertThat(takersOf(history, key, sentTo, 100)).extracting(Taker::home).containsExactly(partitionOf(key, 4));
+            assertThat(takersOf(history, key, sentTo, 100))
+                    .extracting(Taker::home)
+                    .containsExactly(partitionOf(key, 4));
         }
     }
 

@@ -41,8 +41,11 @@ final class StatusReport {
                                                         stage.addedPartitions().orElse(0))
                                                 .sum(),
                                 "partition")));
-        status.stages().forEach(stage -> stage.readFactor().ifPresent(factor -> text.append(
-                "Since topic %s has grown, its records are fetched up to %d times as often.\n".formatted(stage.topic(), factor))));
+        status.stages()
+                .forEach(stage -> stage.readFactor()
+                        .ifPresent(factor -> text.append(
+                                "Since topic %s has grown, its records are fetched up to %d times as often.\n"
+                                        .formatted(stage.topic(), factor))));
         problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
         if (problems.size() > MOST_PROBLEMS) {
             text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MOST_PROBLEMS));

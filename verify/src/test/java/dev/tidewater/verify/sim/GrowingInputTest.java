@@ -141,13 +141,15 @@ class GrowingInputTest {
         awaitNoProblem();
 
         IntStream.range(0, 3000).forEach(event -> senders.send(event % 3, "k" + event / 3));
-        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater follow-input --stage tallied --partition-counts 6");
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy())
+                .contains("tidewater follow-input --stage tallied --partition-counts 6");
         world.timeline().runFor(5 * SECONDS);
         assertThat(follow(true, 6).text()).contains("stay in the dead letters");
         awaitNoProblem();
 
         assertThat(deadLetters.size()).isBetween(1, 12 * scenario.workers());
-        assertThat(Stream.concat(counted.stream(), deadLetters.stream().map(Tallies::idOf)).sorted())
+        assertThat(Stream.concat(counted.stream(), deadLetters.stream().map(Tallies::idOf))
+                        .sorted())
                 .containsExactlyElementsOf(IntStream.range(0, 3000).boxed().toList());
     }
 

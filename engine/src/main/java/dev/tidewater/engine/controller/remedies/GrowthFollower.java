@@ -1,9 +1,5 @@
 package dev.tidewater.engine.controller.remedies;
 
-import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.keyspace.PartitionIds;
-import dev.tidewater.engine.keyspace.PartitionHistory;
-
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -15,6 +11,8 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.GrowthSighting;
@@ -22,6 +20,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -98,8 +97,12 @@ public final class GrowthFollower {
                 .distinct()
                 .sorted()
                 .toList();
-        List<Integer> unknown = request.counts().stream().filter(count -> !input.history().hasHad(count)).toList();
-        if (seen.isEmpty() && unknown.size() == 1 && input.history().countsInBetween().anyMatch(unknown::contains)) {
+        List<Integer> unknown = request.counts().stream()
+                .filter(count -> !input.history().hasHad(count))
+                .toList();
+        if (seen.isEmpty()
+                && unknown.size() == 1
+                && input.history().countsInBetween().anyMatch(unknown::contains)) {
             return assessMissed(stage, unknown.getFirst());
         }
         if (seen.isEmpty()) {
@@ -144,12 +147,14 @@ public final class GrowthFollower {
         }
         return new Assessment.Possible(
                 ("Stage %s also takes the records of %s that were sent by %d partitions, and keeps its state. Those that it has rejected stay in the dead letters."
-                        + " It may have applied later events of the same producers and keys, or closed windows, before the rest.").formatted(input.stage(), input.topic(), count),
+                                + " It may have applied later events of the same producers and keys, or closed windows, before the rest.")
+                        .formatted(input.stage(), input.topic(), count),
                 () -> propose(stage, List.of(count, input.topicPartitions())));
     }
 
     private static Assessment notReady(JobTopology.Input input) {
-        return new Assessment.Refused("some range of stage " + input.stage() + " is waiting for an owner; try again when it has one");
+        return new Assessment.Refused(
+                "some range of stage " + input.stage() + " is waiting for an owner; try again when it has one");
     }
 
     private void followIfSafe(int stage, List<GrowthSighting> sightings) {
@@ -208,7 +213,12 @@ public final class GrowthFollower {
         JobTopology.Input input = inputOf(stage);
         List<Growth> growths = new ArrayList<>(input.state().growths());
         counts.forEach(count -> growths.add(Growth.proposed(count, new Epoch(state.nextEpoch()))));
-        LOG.info("Stage {} follows topic {} from {} partitions through {}", input.stage(), input.topic(), input.topicPartitions(), counts);
+        LOG.info(
+                "Stage {} follows topic {} from {} partitions through {}",
+                input.stage(),
+                input.topic(),
+                input.topicPartitions(),
+                counts);
         decide(stage, growths);
         planning.renew(
                 epochsOf(stage).filter(EpochState::isCurrent).toList(),
@@ -224,7 +234,8 @@ public final class GrowthFollower {
                         && epoch.successors().stream().anyMatch(next -> next.compareTo(first) >= 0))
                 .toList();
         if (last.stream().allMatch(EpochState::isClosed)) {
-            List<Checkpoint> closings = last.stream().map(epoch -> epoch.closing().orElseThrow()).toList();
+            List<Checkpoint> closings =
+                    last.stream().map(epoch -> epoch.closing().orElseThrow()).toList();
             PartitionHistory history = inputOf(stage).history();
             PartitionIds ids = state.layout().ids();
             List<Growth> started = new ArrayList<>(growths);

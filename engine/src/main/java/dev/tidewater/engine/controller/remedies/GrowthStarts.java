@@ -1,20 +1,19 @@
 package dev.tidewater.engine.controller.remedies;
 
-import dev.tidewater.engine.keyspace.PartitionHistory;
-import dev.tidewater.engine.keyspace.Source;
-import java.util.function.BiPredicate;
-import dev.tidewater.engine.keyspace.Keys;
-import java.util.Objects;
-import dev.tidewater.engine.keyspace.Slice;
-
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * Finds where a new number of partitions begins to count: for each key, after the last record of each partition that any range has passed.
@@ -34,18 +33,28 @@ final class GrowthStarts {
      * For a number that was missed. Its records were strays so far, so only the sources that take those have passed any. It cannot count
      * sooner than the growth before it does.
      */
-    static List<Growth.Start> afterStrays(List<Checkpoint> closings, PartitionIds ids, PartitionHistory history, Growth before) {
+    static List<Growth.Start> afterStrays(
+            List<Checkpoint> closings, PartitionIds ids, PartitionHistory history, Growth before) {
         Map<Integer, List<SlicePosition>> floors = new TreeMap<>();
-        before.starts().forEach(start -> floors.computeIfAbsent(start.partition(), _ -> new ArrayList<>())
-                .add(new SlicePosition(
-                        new Slice(start.fromHash(), Objects.requireNonNullElse(before.startsIn(start.partition()).higherKey(start.fromHash()), Keys.HASH_LIMIT)),
-                        start.offset(),
-                        0)));
+        before.starts()
+                .forEach(start -> floors.computeIfAbsent(start.partition(), _ -> new ArrayList<>())
+                        .add(new SlicePosition(
+                                new Slice(
+                                        start.fromHash(),
+                                        Objects.requireNonNullElse(
+                                                before.startsIn(start.partition())
+                                                        .higherKey(start.fromHash()),
+                                                Keys.HASH_LIMIT)),
+                                start.offset(),
+                                0)));
         return furthest(closings, ids, history::takesStrays, floors);
     }
 
     private static List<Growth.Start> furthest(
-            List<Checkpoint> closings, PartitionIds ids, BiPredicate<Integer, Source> counts, Map<Integer, List<SlicePosition>> byPartition) {
+            List<Checkpoint> closings,
+            PartitionIds ids,
+            BiPredicate<Integer, Source> counts,
+            Map<Integer, List<SlicePosition>> byPartition) {
         for (Checkpoint closing : closings) {
             int home = ids.indexOf(closing.range().partition());
             closing.sources(home)

@@ -219,7 +219,8 @@ public final class StatusBuilder {
                 state.layout().ids().ofStage(number),
                 job.hasEventTime(stage),
                 job.sendersTo(stage).stream().map(Stage::name).toList(),
-                input.topicPartitions() - input.partitions(), input.history().mostReaders());
+                input.topicPartitions() - input.partitions(),
+                input.history().mostReaders());
     }
 
     /** With several stages, a range's number does not say where to look in Kafka. */

@@ -192,6 +192,11 @@ public final class InputQueue implements RangeInput {
     }
 
     @Override
+    public boolean hasAdvancedSince(Checkpoint sealed) {
+        return false;
+    }
+
+    @Override
     public List<SourceStatus> sourcesAt(Checkpoint committed) {
         return List.of();
     }

@@ -9,6 +9,8 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import dev.tidewater.engine.time.Watermark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -209,7 +211,12 @@ public final class MergedInput implements RangeInput {
 
     @Override
     public boolean awaitsCommit() {
-        return queues().anyMatch(InputQueue::awaitsCommit);
+        for (SourceQueue source : sources) {
+            if (source.queue.awaitsCommit()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
@@ -223,6 +230,20 @@ public final class MergedInput implements RangeInput {
                         each.queue.readEnds(),
                         each.queue.futureRecord()))
                 .toList();
+    }
+
+    @Override
+    public boolean hasAdvancedSince(Checkpoint sealed) {
+        for (int i = 1; i < sources.size(); i++) {
+            InputQueue queue = sources.get(i).queue;
+            SourcePosition position = sealed.added().get(i - 1).position();
+            Optional<FutureRecord> future = queue.futureRecord();
+            if (queue.position() != position.offset()
+                    || (future.isPresent() && !position.futureRecords().contains(future.get()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

@@ -1,12 +1,11 @@
 package dev.tidewater.engine.worker.input;
 
-import dev.tidewater.engine.protocol.CallSite;
-import dev.tidewater.engine.keyspace.Keys;
-
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.MisplacedKeys;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
@@ -79,7 +78,9 @@ public final class PlacementWatch {
         if (history.hasGrown() && missedCount == 0) {
             // At once, since a tick can hold thousands of such records.
             Optional<MisplacedKeys.Placement> found = keys.placement();
-missedCount = found.map(MisplacedKeys.Placement::partitions).filter(count -> !history.hasHad(count)).orElse(0);
+            missedCount = found.map(MisplacedKeys.Placement::partitions)
+                    .filter(count -> !history.hasHad(count))
+                    .orElse(0);
             keys = missedCount > 0 || (found.isEmpty() && keys.count() >= MAX_UNEXPLAINED_KEYS) ? newKeys() : keys;
         }
     }
@@ -87,13 +88,23 @@ missedCount = found.map(MisplacedKeys.Placement::partitions).filter(count -> !hi
     /** Why a misplaced record must wait rather than be rejected, if it must. */
     public Optional<Problem> objectionToRejecting(Records records, int index, int partition) {
         if (missedCount == 0
-                || Keys.partition(stage.partitioner(), records.data(), records.keyStarts()[index], records.keyLengths()[index], missedCount) != partition) {
+                || Keys.partition(
+                                stage.partitioner(),
+                                records.data(),
+                                records.keyStarts()[index],
+                                records.keyLengths()[index],
+                                missedCount)
+                        != partition) {
             return Optional.empty();
         }
-        String command = "tidewater follow-input --stage %s --partition-counts %d".formatted(CallSite.quoted(stage.name()), missedCount);
+        String command = "tidewater follow-input --stage %s --partition-counts %d"
+                .formatted(CallSite.quoted(stage.name()), missedCount);
         return Optional.of(InputProblem.INPUT_GREW
-                .of(stage.input(), ("a producer spreads the records of topic %s over %d partitions, a number that the job has not seen it have."
-                        + " The first few were rejected as misplaced. To take the rest, run '%s', and then send those dead letters again").formatted(stage.input(), missedCount, command))
+                .of(
+                        stage.input(),
+                        ("a producer spreads the records of topic %s over %d partitions, a number that the job has not seen it have."
+                                        + " The first few were rejected as misplaced. To take the rest, run '%s', and then send those dead letters again")
+                                .formatted(stage.input(), missedCount, command))
                 .withRemedy(command));
     }
 

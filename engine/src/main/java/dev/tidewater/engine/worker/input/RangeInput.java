@@ -67,6 +67,9 @@ public sealed interface RangeInput permits InputQueue, MergedInput {
     /** How far it has come in each source but the home partition. */
     List<AddedSource.Advance> advances();
 
+    /** Whether one of those calls for a commit. It is asked after every turn. */
+    boolean hasAdvancedSince(Checkpoint sealed);
+
     /** See {@link RangeStatus#sources}. */
     List<SourceStatus> sourcesAt(Checkpoint committed);
 

@@ -178,7 +178,7 @@ public final class RangeProcessor {
             timers.deleteFired();
         }
         if (home.position() != sealed.offset()
-                || !unsealedAdvances().isEmpty()
+                || input.hasAdvancedSince(sealed)
                 || !changes.isEmpty()
                 || input.awaitsCommit()
                 || unsealedFutureRecord().isPresent()) {
@@ -561,7 +561,8 @@ public final class RangeProcessor {
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
-        Optional<Problem> objection = placement.objectionToRejecting(batch.records(), index, siteOfHead().partition().index());
+        Optional<Problem> objection = placement.objectionToRejecting(
+                batch.records(), index, siteOfHead().partition().index());
         if (objection.isPresent()) {
             blockage.block(siteOfHead(), objection.get(), null);
             return false;
