@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -151,10 +152,13 @@ public final class MergedInput implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Lookout lookout) {
+    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
         for (Turn turn : turns) {
             InputQueue.Share share = turn.share;
             share.seen = Math.max(share.seen, share.taken);
+            if (share.seen < share.count && !isReady.test(share.batch)) {
+                return;
+            }
             while (share.seen < share.count) {
                 int next = share.seen++;
                 if (!lookout.see(
