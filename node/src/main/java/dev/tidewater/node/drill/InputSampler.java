@@ -67,7 +67,7 @@ public final class InputSampler implements Supplier<InputSample> {
             boolean isInternal = !stage.senders().isEmpty();
             Map<Integer, Long> committed = ranges.stream()
                     .filter(range -> stage.has(range.range()))
-                    .collect(Collectors.toMap(range -> stage.indexOf(range.range()), RangeStatus::offset, Math::min));
+                    .collect(Collectors.toMap(range -> stage.indexOf(range.range()), stage::homeOffsetOf, Math::min));
             committed.values().removeIf(offset -> offset <= 0);
             position += isInternal
                     ? 0

@@ -16,7 +16,6 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
@@ -276,7 +275,7 @@ public final class Assignments {
                         .toList(),
                 predecessors.stream()
                         .mapToLong(earlier -> roster.statusOf(earlier)
-                                .map(RangeStatus::offset)
+                                .map(status -> status.bySource().getFirst().offset())
                                 .orElse(-1L))
                         .min()
                         .orElse(-1),
