@@ -90,7 +90,7 @@ public final class Stage<K, V> {
     }
 
     /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
-    boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
+    public boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
         return parts.takesOnlyRowsFrom.contains(sender.name());
     }
 

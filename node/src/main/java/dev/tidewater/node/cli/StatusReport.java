@@ -47,6 +47,10 @@ final class StatusReport {
                                 "Since topic %s has grown, its records are fetched up to %d times as often.\n"
                                         .formatted(stage.topic(), factor))));
         problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
+        status.problems().stream()
+                .filter(note -> !problems.contains(note))
+                .limit(MOST_PROBLEMS)
+                .forEach(note -> text.append("  - " + note + "\n"));
         if (problems.size() > MOST_PROBLEMS) {
             text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MOST_PROBLEMS));
         }

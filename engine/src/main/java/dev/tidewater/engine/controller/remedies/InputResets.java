@@ -43,7 +43,7 @@ final class InputResets {
     List<SourceStatus> rangesOf(int stage, int partition) {
         List<EpochState> tenures = tenuresOf(stage, partition).toList();
         List<RangeStatus> begun = tenures.stream()
-                .filter(tenure -> roster.isAlive(tenure.owner()))
+                .filter(tenure -> roster.canKeepRanges(tenure.owner()))
                 .flatMap(tenure -> roster.statusOf(tenure).stream())
                 .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
                 .toList();

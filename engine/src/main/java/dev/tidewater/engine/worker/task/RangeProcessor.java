@@ -45,6 +45,7 @@ import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
+import dev.tidewater.engine.worker.metrics.StageMeter;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,7 @@ public final class RangeProcessor {
     private final Loop loop;
     private final TermCounters tally;
     private final Sampler sampler;
+    private final StageMeter stageMeter;
     private final RangeInput input;
 
     /** The source that reads its own partition. That is all of its input, unless the topic has gained partitions. */
@@ -119,6 +121,7 @@ public final class RangeProcessor {
         int partition = start.range().partition();
         JobTopology layout = workshop.stages().layout();
         JobCall<?, ?> call = workshop.stages().of(partition);
+        this.stageMeter = sampler.meterOf(call.stage().name());
         this.home = home;
         this.countedWatermark = start.watermark();
         this.input = input;
@@ -172,6 +175,7 @@ public final class RangeProcessor {
         if (progress != null) {
             workshop.stages().joins().beginTurn(progress);
         }
+        long eventsBefore = tally.events;
         load.beginTurn();
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
@@ -188,7 +192,7 @@ public final class RangeProcessor {
             workshop.committer().commitSoon();
         }
         more |= window.runAhead(deadlineNanos);
-        load.endTurn();
+        stageMeter.onTurn(tally.events - eventsBefore, load.endTurn());
         return more;
     }
 
@@ -493,7 +497,7 @@ public final class RangeProcessor {
         }
         load.count(input.headBatch().hashes()[input.headIndex()]);
         if (sampler.wantsThisEvent()) {
-            sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
+            sampler.sample(stageMeter, sealed.range(), input.headBatch(), input.headIndex());
         }
         input.removeHead();
         tally.events++;
