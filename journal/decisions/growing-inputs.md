@@ -25,6 +25,7 @@ Only the last was built. The costs of the others are counted from the code, not 
   A look now counts only if the last was on time, and the worker has not been paused since. Our first limit for that, 1.5 s, had a quiet job ask for no reason, since its looks are two seconds apart. We did not also block on every record that fits a number in between, since a third of true strays do after 40 to 60, and each would stop a range. A range blocks once the rejected keys fit one such number beyond chance, which takes 12 keys for 6 partitions and 6 for 50.
 - **No reader can order a key that comes back.** Between two reads, a partition may get a key's first and third record and another partition its second, which looks the same as two old records and a new one. The model finds that at once without `askBeforeComeback`.
   So a second growth to no multiple needs the first to be over, or an operator's word.
+- The ledger's simulation ends one run in twenty by growing the input and expecting a block. We overlooked that, and it failed until it was given `--ask-on-growth`.
 - The first simulated runs hung in 33 of 60 seeds, since the leader sent no assignment when it had logged the starts.
 
 ## Figures

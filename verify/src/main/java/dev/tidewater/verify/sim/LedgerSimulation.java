@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import dev.tidewater.api.Header;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
+import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -42,6 +43,7 @@ import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -118,6 +120,8 @@ final class LedgerSimulation extends Simulation {
         cluster = story == Story.OUTPUT_IDS
                 ? new Cluster(world, scenario, this::jobWithIds)
                 : new Cluster(world, scenario);
+        // Its oracle goes by one partition for each key. GrowthSimulation has the jobs that follow their input.
+        cluster.operate(Scaling.MANUAL.followingGrowth(false), Duration.ZERO);
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         nemesis = new Nemesis(world, scenario, cluster);
         operator = new Operator(world, scenario, cluster, nemesis::lastMove);
