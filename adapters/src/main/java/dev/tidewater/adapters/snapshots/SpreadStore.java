@@ -6,22 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /** Several independent stores as one. An object's name decides which of them holds it; nothing is replicated. */
 final class SpreadStore implements OpenStore {
     private final List<OpenStore> shares;
-
-    private interface Request {
-        void sendTo(OpenStore share) throws IOException;
-    }
 
     SpreadStore(List<OpenStore> shares) {
         this.shares = List.copyOf(shares);
@@ -58,19 +49,24 @@ final class SpreadStore implements OpenStore {
 
     @Override
     public void deleteAll(List<String> names) throws IOException {
-        askAll(share -> share.deleteAll(
-                names.stream().filter(name -> holder(name).equals(share)).toList()));
+        AtOnce.ask(
+                shares,
+                share -> share.deleteAll(names.stream()
+                        .filter(name -> holder(name).equals(share))
+                        .toList()));
     }
 
     /** An object in another share than its own cannot be read, so it does not count. */
     @Override
     public SortedMap<String, Long> sizes(String prefix) throws IOException {
         SortedMap<String, Long> sizes = new ConcurrentSkipListMap<>();
-        askAll(share -> share.sizes(prefix).forEach((name, size) -> {
-            if (holder(name).equals(share)) {
-                sizes.put(name, size);
-            }
-        }));
+        AtOnce.ask(
+                shares,
+                share -> share.sizes(prefix).forEach((name, size) -> {
+                    if (holder(name).equals(share)) {
+                        sizes.put(name, size);
+                    }
+                }));
         return sizes;
     }
 
@@ -106,30 +102,6 @@ final class SpreadStore implements OpenStore {
     @Override
     public void close() {
         shares.forEach(OpenStore::close);
-    }
-
-    /** All at once, so that a hundred shares take as long as the slowest. */
-    private void askAll(Request request) throws IOException {
-        List<Callable<OpenStore>> calls = shares.stream()
-                .<Callable<OpenStore>>map(share -> () -> {
-                    request.sendTo(share);
-                    return share;
-                })
-                .toList();
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<OpenStore> call : threads.invokeAll(calls)) {
-                call.get();
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted while asking " + location(), e);
-        } catch (ExecutionException e) {
-            switch (e.getCause()) {
-                case IOException failure -> throw failure;
-                case RuntimeException failure -> throw failure;
-                case null, default -> throw new IllegalStateException("cannot ask " + location(), e);
-            }
-        }
     }
 
     private OpenStore holder(String name) {

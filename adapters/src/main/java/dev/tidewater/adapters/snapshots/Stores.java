@@ -1,9 +1,12 @@
 package dev.tidewater.adapters.snapshots;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
 /** Opens a snapshot store by its location. */
@@ -24,15 +27,16 @@ public final class Stores {
         if (s3.endpoints().isEmpty()) {
             return S3Store.connect(s3, null);
         }
-        List<OpenStore> shares = new ArrayList<>();
+        Map<URI, OpenStore> connected = new ConcurrentSkipListMap<>();
         try {
-            for (var endpoint : s3.endpoints()) {
-                shares.add(S3Store.connect(s3, endpoint));
-            }
+            AtOnce.ask(s3.endpoints(), endpoint -> connected.put(endpoint, S3Store.connect(s3, endpoint)));
         } catch (IOException e) {
-            shares.forEach(OpenStore::close);
+            connected.values().forEach(OpenStore::close);
             throw e;
         }
+        List<OpenStore> shares = s3.endpoints().stream()
+                .map(endpoint -> Objects.requireNonNull(connected.get(endpoint)))
+                .toList();
         return new SpreadStore(s3.isMirrored() ? inPairs(shares) : shares);
     }
 
