@@ -90,7 +90,7 @@ public final class Stage<K, V> {
     }
 
     /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
-    boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
+    public boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
         return parts.takesOnlyRowsFrom.contains(sender.name());
     }
 
@@ -105,6 +105,10 @@ public final class Stage<K, V> {
 
     public List<StateSpec> states() {
         return parts.states;
+    }
+
+    public List<BroadcastTable<?, ?>> broadcastTables() {
+        return parts.broadcastTables;
     }
 
     public List<Output<?, ?>> outputs() {
@@ -309,6 +313,14 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> keeping(StateSpec... states) {
             parts.states = Stream.concat(parts.states.stream(), List.of(states).stream())
+                    .distinct()
+                    .toList();
+            return this;
+        }
+
+        /** Lets the stage's calls look at these tables, through {@link Context#rows}. */
+        public Builder<K, V> readingBroadcast(BroadcastTable<?, ?>... tables) {
+            parts.broadcastTables = Stream.concat(parts.broadcastTables.stream(), List.of(tables).stream())
                     .distinct()
                     .toList();
             return this;

@@ -179,7 +179,9 @@ public final class GrowthFollower {
     /** A plan can only renew the ranges of live owners. */
     private boolean isReady(int stage) {
         return !inputOf(stage).state().isGrowing()
-                && epochsOf(stage).filter(EpochState::isCurrent).allMatch(epoch -> heartbeats.isAlive(epoch.owner()));
+                && epochsOf(stage)
+                        .filter(EpochState::isCurrent)
+                        .allMatch(epoch -> heartbeats.canKeepRanges(epoch.owner()));
     }
 
     private void propose(int stage, List<Integer> counts) {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.SchemaHistory;
+import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.tables.InputProbe;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -69,7 +70,13 @@ public final class Restoration {
 
     /** Goes on only if the job could be created. */
     public static void create(
-            LeaderContext context, Site site, Origin origin, KeptHomes present, InputProbe probe, Runnable then) {
+            LeaderContext context,
+            Site site,
+            Origin origin,
+            InputStarts starts,
+            KeptHomes present,
+            InputProbe probe,
+            Runnable then) {
         Ports ports = context.ports();
         Consumer<String> refuse = why ->
                 origin.onRefused().accept("the job cannot start from savepoint " + origin.savepoint() + ": " + why);
@@ -97,6 +104,7 @@ public final class Restoration {
                                                     context,
                                                     site,
                                                     origin,
+                                                    starts,
                                                     savepoint,
                                                     present.keepingThoseOf(savepoint),
                                                     probe,
@@ -109,6 +117,7 @@ public final class Restoration {
             LeaderContext context,
             Site site,
             Origin origin,
+            InputStarts starts,
             Savepoint savepoint,
             KeptHomes homes,
             InputProbe probe,
@@ -127,22 +136,30 @@ public final class Restoration {
         Consumer<Starts.Found> begin = found -> probe.prepare(
                 found.applyTo(layout),
                 extents,
-                stage -> found.modes().get(stage) != StageStart.Mode.RESUME,
+                stage -> !found.modes().get(stage).goesOn(),
                 prepared -> finish.accept(found, prepared));
         BiConsumer<Integer, String> onUnread = (stage, why) -> homes.keepingToo(savepoint, stage)
                 .ifPresentOrElse(
-                        more -> place(context, site, origin, savepoint, more, probe, refuse, then),
+                        more -> place(context, site, origin, starts, savepoint, more, probe, refuse, then),
                         () -> refuse.accept(why));
-        Starts.find(
+        MirrorOffsets.findAll(
                 context,
                 savepoint,
-                origin,
+                starts,
                 layout,
                 extents,
-                new Repeats(context, site, layout),
                 refuse,
-                onUnread,
-                begin);
+                mirrors -> Starts.find(
+                        context,
+                        savepoint,
+                        origin,
+                        mirrors,
+                        layout,
+                        extents,
+                        new Repeats(context, site, layout),
+                        refuse,
+                        onUnread,
+                        begin));
     }
 
     private static void decide(

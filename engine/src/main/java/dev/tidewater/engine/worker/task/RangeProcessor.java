@@ -26,6 +26,7 @@ import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -44,6 +45,7 @@ import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
+import dev.tidewater.engine.worker.metrics.StageMeter;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +68,7 @@ public final class RangeProcessor {
     private final Loop loop;
     private final TermCounters tally;
     private final Sampler sampler;
+    private final StageMeter stageMeter;
     private final RangeInput input;
 
     /** The source that reads its own partition. That is all of its input, unless the topic has gained partitions. */
@@ -85,6 +88,7 @@ public final class RangeProcessor {
     private final @Nullable RangeTimers timers;
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
+    private final @Nullable BroadcastGate broadcasts;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -117,6 +121,7 @@ public final class RangeProcessor {
         int partition = start.range().partition();
         JobTopology layout = workshop.stages().layout();
         JobCall<?, ?> call = workshop.stages().of(partition);
+        this.stageMeter = sampler.meterOf(call.stage().name());
         this.home = home;
         this.countedWatermark = start.watermark();
         this.input = input;
@@ -131,7 +136,8 @@ public final class RangeProcessor {
         this.keys = new RangeKeys(call, cache, partition, start);
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
-        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared);
+        this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
+        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.parts = new PartitionParts(workshop);
@@ -169,6 +175,7 @@ public final class RangeProcessor {
         if (progress != null) {
             workshop.stages().joins().beginTurn(progress);
         }
+        long eventsBefore = tally.events;
         load.beginTurn();
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
@@ -185,7 +192,7 @@ public final class RangeProcessor {
             workshop.committer().commitSoon();
         }
         more |= window.runAhead(deadlineNanos);
-        load.endTurn();
+        stageMeter.onTurn(tally.events - eventsBefore, load.endTurn());
         return more;
     }
 
@@ -403,6 +410,9 @@ public final class RangeProcessor {
         if (join != null && (input.isEmpty() ? join.holdsEvents() : headAwaitsTable())) {
             return Optional.of(Wait.TABLE);
         }
+        if (broadcasts != null && (!input.isEmpty() || hasTimerDue()) && awaitsBroadcasts(input.isEmpty())) {
+            return Optional.of(Wait.TABLE);
+        }
         if (!input.isEmpty()) {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
@@ -431,6 +441,13 @@ public final class RangeProcessor {
         return join != null && join.keepsHeadWaiting(loop.nanos(), workshop.inputs());
     }
 
+    private boolean awaitsBroadcasts(boolean forTimer) {
+        return broadcasts != null
+                && !(forTimer
+                        ? broadcasts.admitsTimer(loop.nanos())
+                        : broadcasts.admitsEvent(input.headBatch().readNanos()));
+    }
+
     private long position() {
         return stopped ? stopOffset : home.position();
     }
@@ -451,7 +468,7 @@ public final class RangeProcessor {
             boolean timersFirst = timers != null
                     && timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
                     && timers.mayBeDue(window.watermark(), nowMillis);
-            if (!timersFirst && (input.isEmpty() || headAwaitsTable())) {
+            if ((!timersFirst && (input.isEmpty() || headAwaitsTable())) || awaitsBroadcasts(timersFirst)) {
                 break;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.
@@ -480,7 +497,7 @@ public final class RangeProcessor {
         }
         load.count(input.headBatch().hashes()[input.headIndex()]);
         if (sampler.wantsThisEvent()) {
-            sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
+            sampler.sample(stageMeter, sealed.range(), input.headBatch(), input.headIndex());
         }
         input.removeHead();
         tally.events++;
