@@ -13,7 +13,7 @@ Only the last was built. The figures for the others are from earlier measurement
 | Stop at a savepoint, and start a new job that matches stages by name | the savepoint's copy, a start, and cold state: 5.5 s for the savepoint alone at 50 MB | It grows with the state, and the job changes its name. |
 | Two graphs at work together, one worker at a time | none | A key's records would pass an inserted stage on some workers and not on others, so they could overtake each other. Every stage would need a barrier, and ranges have none. |
 | Drain, fence every old worker, and start the new ones from the store | about a failover | The whole fleet would read its working set from the store at once, while the old workers have it in memory. |
-| Drain, change the leader, and make one ordinary move | 1.1 to 1.4 s | It needs a second set of workers for a while. |
+| Drain, change the leader, and make one ordinary move | 1.1 to 1.6 s | It needs a second set of workers for a while. |
 
 In one run on four cores, the drain and the claim took 60 ms, the admission of a worker 350 ms, and its first commit and the plan 420 ms. The rest was the new worker's
 first events on a cold JVM. Admitting the new workers before the drain would save up to 770 ms. It was left out, since they would need their topology, and so their partition ids, before it is settled.

@@ -285,7 +285,7 @@ class LocalClusterBugsIT {
     @Test
     @Order(5)
     void aRefusedUpgradeCreatesNoTopic() throws Exception {
-        Run upgrade = inShell("LC_ALL=C.UTF-8 \"$@\"", "upgrade", "--param=stages=2");
+        Run upgrade = inShell("LC_ALL=C.UTF-8 \"$@\"", "upgrade", "--param=stages=2", "--param=input=other-lines");
         assertThat(upgrade.exitCode()).isOne();
         assertThat(upgrade.output()).contains("stage");
         Set<String> topics = topicsSeenBy(member);
