@@ -75,6 +75,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Bursts over cold state](decisions/bursts-over-cold-state.md)
 - [Hedged fetches](decisions/hedged-fetches.md)
 - [Running on a hosted Kafka](decisions/hosted-kafka.md)
+- [Reading from a follower in the worker's zone](decisions/nearby-reads.md)
 - [Offsets in a group, a job's own metrics, and resources](decisions/job-metrics.md)
 - [Reading a whole history](decisions/whole-histories.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)

@@ -53,5 +53,5 @@ flowed again 6.2 and 3.5 s after a pause, and 4.7 and 3.1 s after a kill.
 
 ## The price
 `NetworkClient` and the request classes are not stable API, so upgrading kafka-clients can break this one package;
-`LogContract` and the Kafka tests are the check. There are no fetch sessions and no reads from followers, outputs are
+`LogContract` and the Kafka tests are the check. There are no fetch sessions, outputs are
 not compressed, and batches from before Kafka 0.11 are refused. Only Kafka 4.4.0 was tried, with plain text and SASL/PLAIN.

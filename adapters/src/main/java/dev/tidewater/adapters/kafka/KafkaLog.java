@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.Binding;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.ClockGap;
@@ -25,6 +26,8 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
@@ -43,6 +46,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Offsets offsets;
     private final Trims trims;
     private final Unpackers unpackers = new Unpackers(this::onIoThread, timers);
+    private final NearbyReplicas nearby;
     private final Reads reads;
     private final Writes appends;
     private final Writes controlAppends;
@@ -66,7 +70,12 @@ public final class KafkaLog implements Log, AutoCloseable {
         routes = new Routes(brokers, connections, timers);
         offsets = new Offsets(routes, connections, timers);
         trims = new Trims(routes, offsets, connections);
-        reads = new Reads(routes, offsets, connections, timers, unpackers);
+        Optional<String> rack = Optional.ofNullable(config.originals().get(CommonClientConfigs.CLIENT_RACK_CONFIG))
+                .map(name -> name.toString().strip())
+                .filter(name -> !name.isEmpty());
+        nearby = new NearbyReplicas(rack, timers::nowMillis);
+        routes.alsoTell(nearby::learn);
+        reads = new Reads(routes, nearby, offsets, connections, timers, unpackers);
         appends = new Writes(Lane.APPEND, routes, connections, clock, timers);
         controlAppends = new Writes(Lane.CONTROL, routes, connections, clock, timers);
         publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
@@ -211,6 +220,24 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
         io.submit(() -> cluster.describeTopic(topic, io.onLoop(then)));
+    }
+
+    // Keeps a job's input from crossing zones. Off by default, since only the operator knows the brokers' racks, and a
+    // follower has each record a little later. Turn it on, with client.rack, where traffic between zones is paid for.
+    // See
+    // journal/decisions/nearby-reads.md.
+    /**
+     * Lets followers in the {@code client.rack} serve a job's inputs. Tables are left out, since a stage that takes tombstones compares several
+     * reads of one replica.
+     */
+    public void readNearby(Topics topics, Job job) {
+        Map<Boolean, List<String>> byWhetherTable = job.stages().stream()
+                .collect(Collectors.partitioningBy(
+                        stage -> stage.takesTombstones() || stage.readsTable(),
+                        Collectors.mapping(topics::inputOf, Collectors.toList())));
+        List<String> streams = new ArrayList<>(byWhetherTable.getOrDefault(false, List.of()));
+        streams.removeAll(byWhetherTable.getOrDefault(true, List.of()));
+        io.submit(() -> nearby.allow(streams));
     }
 
     /** Has {@link #checkSettings} take this many replicas for enough, because the operator has said so. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -52,6 +53,7 @@ final class Routes {
 
     private final List<Waiter> waiters = new ArrayList<>();
     private final Set<Endpoint> replaced = new HashSet<>();
+    private Consumer<MetadataResponseData> onLearnt = _ -> {};
     private Map<Integer, Endpoint> members = Map.of();
     private boolean asking;
     private boolean askingForMembers;
@@ -64,6 +66,11 @@ final class Routes {
         this.connections = connections;
         this.timers = timers;
         timers.after(WATCH_INTERVAL_MILLIS, this::watch);
+    }
+
+    /** Sets who else is shown each answer that lists partitions. */
+    void alsoTell(Consumer<MetadataResponseData> listener) {
+        onLearnt = listener;
     }
 
     void find(Partition partition, Consumer<Result<Leader>> then) {
@@ -197,6 +204,7 @@ final class Routes {
     private void learnLeaders(MetadataResponse response) {
         members = brokers.update(response.data());
         response.data().topics().forEach(this::learnTopic);
+        onLearnt.accept(response.data());
         replaced.forEach(broker -> connections.abandon(broker, "is late, and has been replaced as a leader"));
         replaced.clear();
     }

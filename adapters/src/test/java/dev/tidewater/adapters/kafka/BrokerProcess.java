@@ -32,7 +32,7 @@ final class BrokerProcess implements AutoCloseable {
         this.arguments = arguments;
     }
 
-    /** Starts a cluster whose nodes are numbered from 1, and waits until all serve. */
+    /** Starts a cluster whose nodes are numbered from 1, and waits until all serve. In a setting, {id} stands for that number. */
     static List<BrokerProcess> startCluster(Path directory, int size, String... settings) throws IOException {
         List<Integer> ports = freePorts(2 * size);
         String voters = IntStream.range(0, size)
@@ -42,7 +42,9 @@ final class BrokerProcess implements AutoCloseable {
         for (int index = 0; index < size; index++) {
             List<String> arguments = new ArrayList<>(List.of(
                     "--id=" + (index + 1), "--controller-port=" + ports.get(size + index), "--voters=" + voters));
-            Stream.of(settings).forEach(setting -> arguments.add("--set=" + setting));
+            for (String setting : settings) {
+                arguments.add("--set=" + setting.replace("{id}", Integer.toString(index + 1)));
+            }
             brokers.add(new BrokerProcess(directory.resolve("broker-" + index), ports.get(index), arguments));
         }
         return startAll(brokers);

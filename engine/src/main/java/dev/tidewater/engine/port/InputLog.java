@@ -12,6 +12,9 @@ public interface InputLog {
      * not end before the offset. No read passes batches of two epochs. It is for a worker's input, so the limit is hard: if
      * even the first record does not fit, it answers with none, and with {@link Records#nextRecordBytes}.
      *
+     * <p>Unless the topic is a table's, records may come from a follower, whose {@link Records#endOffset} can be behind the leader's. An answer
+     * that passes no offset never does, and nor does a failure.
+     *
      * @param leaderEpoch as an earlier read gave it, in any process; {@link Records#NO_EPOCH} checks nothing
      */
     void readOn(Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then);

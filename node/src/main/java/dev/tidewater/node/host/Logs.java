@@ -71,11 +71,20 @@ final class Logs {
             /** What the engine says while it warms up is about a cluster that does not exist. */
             @Override
             public FilterReply decide(ILoggingEvent event) {
-                return event.getThreadName().startsWith(Drill.NAME) ? FilterReply.DENY : FilterReply.NEUTRAL;
+                return event.getThreadName().startsWith(Drill.NAME) || isFailedDial(event)
+                        ? FilterReply.DENY
+                        : FilterReply.NEUTRAL;
             }
         });
         queue.start();
         return queue;
+    }
+
+    /** Kafka's client logs each of some twenty dials a second. A node says by itself, twice a minute, that a broker is out of reach. */
+    private static boolean isFailedDial(ILoggingEvent event) {
+        return event.getLoggerName().equals(KAFKA + ".clients.NetworkClient")
+                && (event.getMessage().contains("could not be established")
+                        || event.getMessage().contains("Error connecting to node"));
     }
 
     private static LoggerContext context() {

@@ -149,7 +149,9 @@ public final class Node {
         if (!awaitOutputs) {
             Services.prepareTopics(config, Optional.empty(), OptionalInt.empty(), api::waitsFor);
         }
-        Ports ports = ports(Services.openLog(config, loop), network, disk);
+        KafkaLog log = Services.openLog(config, loop);
+        log.readNearby(config.loaded().topics(), config.job());
+        Ports ports = ports(log, network, disk);
         String id = name.id();
         WorkerInfo info = new WorkerInfo(
                         id,

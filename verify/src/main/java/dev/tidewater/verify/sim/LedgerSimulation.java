@@ -173,6 +173,7 @@ final class LedgerSimulation extends Simulation {
     private void playInParts() {
         LateParts lateParts = new LateParts(world, cluster.kafka());
         cluster.kafka().observe(lateParts);
+        cluster.kafka().readFromFollowers();
         fences.listen(event -> {
             if (event instanceof ControlEvent.FeatureLevelRaised) {
                 limitMessages();

@@ -39,6 +39,7 @@ public final class SimKafka {
     private long mostStampAgeMillis = SimPartition.PRODUCER_EXPIRY_MILLIS / 2 - BrokerClock.TOLERANCE_MILLIS;
 
     private long tombstoneRetentionMillis = 86_400_000;
+    private boolean readsFromFollowers;
     private long lastProducerId;
     private long lastTopicId;
 
@@ -111,6 +112,15 @@ public final class SimKafka {
 
     long tombstoneRetentionMillis() {
         return tombstoneRetentionMillis;
+    }
+
+    /** From now on a read that follows on is answered as by a follower, which knows of no record after those that it gives. */
+    public void readFromFollowers() {
+        readsFromFollowers = true;
+    }
+
+    boolean readsFromFollowers() {
+        return readsFromFollowers;
     }
 
     public TopicId idOf(String topic) {

@@ -169,7 +169,30 @@ public final class SimLog implements Log {
                         result -> answer.accept(
                                 leader.isFrozen() && result instanceof Result.Failed
                                         ? unconfirmed(partition)
-                                        : result)));
+                                        : result.map(records -> asServed(records, offset, leaderEpoch)))));
+    }
+
+    private Records asServed(Records records, long offset, int namedEpoch) {
+        if (!kafka.readsFromFollowers() || namedEpoch == Records.NO_EPOCH || records.nextOffset() == offset) {
+            return records;
+        }
+        return new Records(
+                records.count(),
+                records.data(),
+                records.offsets(),
+                records.timestamps(),
+                records.keyStarts(),
+                records.keyLengths(),
+                records.valueStarts(),
+                records.valueLengths(),
+                records.nextOffset(),
+                /* endOffset= */ records.nextOffset(),
+                records.leaderEpoch(),
+                records.oversized(),
+                records.nextRecordBytes(),
+                records.flaws(),
+                records.seal(),
+                records.headerLengths());
     }
 
     @Override
