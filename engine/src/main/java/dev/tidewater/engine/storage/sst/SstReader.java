@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class SstReader {
     private final SstView layer;
     private final Copies copies;
     private final BlockCache cache;
+    private final BlockCache entryFilters;
     private final boolean cachedOnly;
     private @Nullable Root knownRoot;
     private @Nullable Index lastIndex;
@@ -35,8 +37,9 @@ final class SstReader {
     private Extent lastExtent = new Extent(-1, 0);
     private List<Block> lastBlocks = List.of();
 
-    /** @param cachedOnly whether to throw {@link NotCached} rather than read */
-    SstReader(SstView layer, Copies copies, BlockCache cache, boolean cachedOnly) {
+    /** @param cachedOnly whether to throw {@link NotCached} rather than read the store */
+    SstReader(SstView layer, Copies copies, BlockCache cache, BlockCache entryFilters, boolean cachedOnly) {
+        this.entryFilters = entryFilters;
         this.layer = layer;
         this.copies = copies;
         this.cache = cache;
@@ -67,7 +70,7 @@ final class SstReader {
         Extent extent = SstFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
         return cached(place, () -> {
-            Root root = copies.read(layer, extent, this::decodeRoot);
+            Root root = read(extent, this::decodeRoot);
             cache.put(place, root, root.memoryBytes());
             return root;
         });
@@ -79,8 +82,7 @@ final class SstReader {
         List<Index> indexes = isLocal() ? List.of() : root.copiedIndexes(layer.run(), bytes);
         Parts needed = root.segments().partsOf(layer.slice());
         for (int segment = needed.from(); segment < Math.min(needed.until(), indexes.size()); segment++) {
-            Index index = indexes.get(segment);
-            cache.put(placeOf(root.indexOf(segment).position(), Index.class), index, index.memoryBytes());
+            keep(indexes.get(segment), root.indexOf(segment).position());
         }
         return root;
     }
@@ -90,17 +92,25 @@ final class SstReader {
     }
 
     private Index findIndex(Root root, int segment) throws IOException {
-        Place<Index> place = placeOf(root.indexOf(segment).position(), Index.class);
-        return cached(place, () -> {
-            Index index = uncachedIndex(root, segment);
-            cache.put(place, index, index.memoryBytes());
-            return index;
-        });
+        long position = root.indexOf(segment).position();
+        return cached(placeOf(position, Index.class), () -> keep(uncachedIndex(root, segment), position));
+    }
+
+    /** A filter of entries is several times the size of the rest. It is never read for its own sake, and never pushes an index out. */
+    private Index keep(Index index, long position) {
+        index.entries()
+                .ifPresent(filter -> entryFilters.put(
+                        placeOf(position, EntryFilter.class),
+                        filter,
+                        filter.marks().bits().length));
+        Index rest = index.withoutEntries();
+        cache.put(placeOf(position, Index.class), rest, rest.memoryBytes());
+        return rest;
     }
 
     Index uncachedIndex(Root root, int segment) throws IOException {
         Extent extent = root.indexOf(segment);
-        return copies.read(layer, extent, bytes -> {
+        return read(extent, bytes -> {
             Block block = BlockFormat.read(bytes, layer.run().id(), extent.position());
             return Index.decode(block, root.segments().position(segment), extent.position());
         });
@@ -135,10 +145,23 @@ final class SstReader {
     }
 
     private <T> T cached(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
-        return cachedOnly ? cache.peek(place).orElseThrow(NotCached::new) : cache.get(place, loader);
+        if (!cachedOnly) {
+            return cache.get(place, loader);
+        }
+        Optional<T> known = cache.peek(place);
+        return known.isPresent() ? known.get() : loader.load();
+    }
+
+    private <T> T read(Extent extent, Function<byte[], T> decoder) throws IOException {
+        return cachedOnly
+                ? copies.readLocal(layer, extent, decoder).orElseThrow(NotCached::new)
+                : copies.read(layer, extent, decoder);
     }
 
     private Batch fetch(BlockIndex directory, Parts batch) throws IOException {
+        if (cachedOnly) {
+            throw new NotCached();
+        }
         List<Block> blocks =
                 copies.readStored(layer.run(), extentOf(directory, batch), bytes -> split(bytes, directory, batch));
         for (int i = 0; i < blocks.size(); i++) {

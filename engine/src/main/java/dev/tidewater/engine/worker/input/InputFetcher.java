@@ -1,8 +1,13 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.keyspace.SourceFilter;
+import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
@@ -16,6 +21,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +77,10 @@ public final class InputFetcher {
     private final ReadRounds rounds;
     private final LongSupplier earliestMillis;
     private final long retryNanos;
+
+    /** A longer time between two ticks is a pause. */
+    private final long pauseNanos;
+
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<From>> readsInFlight = new HashMap<>();
     private final List<PartitionCheck> partitionChecks = new ArrayList<>();
@@ -82,11 +92,14 @@ public final class InputFetcher {
     private final PlacementWatches placements;
     private IntPredicate takesTombstones = _ -> false;
     private IntPredicate needsWholeBacklog = _ -> false;
+    private IntPredicate canFollowGrowth = _ -> false;
+    private Runnable onSighting = () -> {};
     private ReadRounds hops;
     private JobTopology layout;
     private long loanTickets;
     private long serial;
     private long lastWatchNanos;
+    private long lastTickNanos;
     private int watchesInFlight;
     private boolean sampling;
     private int sampled = -1;
@@ -117,6 +130,7 @@ public final class InputFetcher {
         this.hops = rounds;
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
+        this.pauseNanos = settings.tickInterval().plusMillis(500).toNanos();
         this.stakes = stakes;
         this.acceptsCompaction = acceptsCompaction;
         this.tombstones = new TombstoneGuard(ports);
@@ -131,6 +145,7 @@ public final class InputFetcher {
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastWatchNanos = ports.loop().nanos();
+        this.lastTickNanos = lastWatchNanos;
     }
 
     /** Gives the topics between stages rounds of their own, whenever this is less than the time between the others. */
@@ -148,6 +163,12 @@ public final class InputFetcher {
         needsWholeBacklog = stages;
     }
 
+    /** Says which stages go on after their inputs have gained partitions, and whom to tell of that. */
+    public void followGrowthOf(IntPredicate stages, Runnable report) {
+        canFollowGrowth = stages;
+        onSighting = report;
+    }
+
     private boolean guardsTombstones(int stage) {
         return takesTombstones.test(stage) && acceptsCompaction.test(stage);
     }
@@ -160,8 +181,10 @@ public final class InputFetcher {
             int first = layout.partitionOf(stage, 0);
             if (!layout.source(first).equals(before.source(first))) {
                 partitionChecks.set(stage, newCheck(stage));
-                layout.partitionsOf(stage).forEach(readsInFlight::remove);
+                int replaced = stage;
+                readsInFlight.keySet().removeIf(partition -> layout.stageOf(partition) == replaced);
             }
+            partitionChecks.get(stage).update(layout.inputs().get(stage));
         }
     }
 
@@ -176,7 +199,7 @@ public final class InputFetcher {
 
     public PlacementWatch placementOf(Stage<?, ?> stage, int partition) {
         return placements.of(
-                stage, layout.inputs().get(layout.stageOf(partition)).partitions());
+                stage, layout.inputs().get(layout.stageOf(partition)).history());
     }
 
     public InputQueue open(Range range, long offsetHint) {
@@ -187,6 +210,45 @@ public final class InputFetcher {
         queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
                 .add(queue);
         return queue;
+    }
+
+    /**
+     * Opens the other sources of a range whose topic has gained partitions. The caller starts every queue.
+     *
+     * @param home the range's queue, which has not been started
+     */
+    public MergedInput merge(InputQueue home, Checkpoint start, Partitioner partitioner) {
+        Range range = start.range();
+        int index = layout.locate(range.partition()).index();
+        PartitionHistory history = layout.historyOf(start.epoch(), range);
+        List<SourceQueue> sources = new ArrayList<>();
+        for (Source source : start.sources(index).toList()) {
+            InputQueue queue = source.generation() == 0
+                    ? home
+                    : open(new Range(layout.partitionOf(range, source), range.slice()), -1);
+            queue.takeOnly(new SourceFilter(history, partitioner, index, source));
+            sources.add(new SourceQueue(source, queue));
+        }
+        return new MergedInput(this, ports.loop(), sources, start.watermark());
+    }
+
+    /** Finds the confirmed ends of some partitions, by their ids, and has their queues read up to there at once. */
+    void confirmEnds(List<Integer> partitions, Consumer<Result<Map<Integer, Long>>> then) {
+        AllOf<Log.Extent> all = new AllOf<>(partitions.size(), result -> {
+            then.accept(result.map(extents -> {
+                Map<Integer, Long> ends = new TreeMap<>();
+                for (int i = 0; i < partitions.size(); i++) {
+                    ends.put(partitions.get(i), extents.get(i).end());
+                }
+                ends.forEach((partition, end) ->
+                        queues.getOrDefault(partition, List.of()).forEach(queue -> queue.onEnd(end)));
+                return ends;
+            }));
+            onInput.run();
+        });
+        for (int i = 0; i < partitions.size(); i++) {
+            ports.log().extent(layout.source(partitions.get(i)), all.part(i));
+        }
     }
 
     public void close(InputQueue queue) {
@@ -200,7 +262,17 @@ public final class InputFetcher {
     }
 
     private PartitionCheck newCheck(int stage) {
-        return new PartitionCheck(ports, layout.inputs().get(stage), stakes.apply(stage), () -> serial, onInput);
+        return new PartitionCheck(
+                ports,
+                layout.inputs().get(stage),
+                stakes.apply(stage),
+                () -> serial,
+                onInput,
+                new CountWatch(
+                        ports.loop(),
+                        layout.inputs().get(stage).topicPartitions(),
+                        () -> canFollowGrowth.test(stage),
+                        () -> onSighting.run()));
     }
 
     private PartitionCheck partitionCheck(int partition) {
@@ -249,7 +321,7 @@ public final class InputFetcher {
                 }
                 if (queue.nextRecordBytes() > readBytes) {
                     // A range that cannot get to the record at once would only keep others waiting.
-                    if (queue.hasStarted() && queue.isEmpty()) {
+                    if (queue.hasStarted() && queue.isEmpty() && queue.readOffset() < queue.clearedUntil) {
                         queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;
                         borrowers.add(queue);
                     }
@@ -281,6 +353,10 @@ public final class InputFetcher {
     /** A range that is held stops reading once its queue is full, and only this tells it how far behind it falls. */
     public void watchEnds() {
         long now = ports.loop().nanos();
+        if (now - lastTickNanos > pauseNanos) {
+            partitionChecks.forEach(PartitionCheck::onPause);
+        }
+        lastTickNanos = now;
         if (now - lastWatchNanos < WATCH_NANOS || watchesInFlight > 0) {
             return;
         }
@@ -486,7 +562,8 @@ public final class InputFetcher {
         idlePartitions.onAnswer(result, open, rounds.intervalNanos());
         switch (result) {
             case Result.Ok<Records>(Records records) -> {
-                InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
+                InputBatch batch =
+                        InputBatch.of(partition, ++serial, askedMillis, ports.loop(), from.offset(), records);
                 for (InputQueue queue : open) {
                     if (takesTombstones.test(layout.stageOf(partition))) {
                         queue.appendTimes().ifPresent(times -> times.onRead(records.endOffset(), askedMillis));
@@ -560,9 +637,9 @@ public final class InputFetcher {
         } else if (failed.fault() == Result.Fault.REFUSED && queue.hasStarted()) {
             checkEnd(queue);
         }
-        long pauseNanos = failed.fault() == Result.Fault.UNAVAILABLE ? retryNanos / 8 : retryNanos;
-        queue.retryAtNanos = ports.loop().nanos() + pauseNanos;
-        ports.loop().schedule(pauseNanos, this::refill);
+        long restNanos = failed.fault() == Result.Fault.UNAVAILABLE ? retryNanos / 8 : retryNanos;
+        queue.retryAtNanos = ports.loop().nanos() + restNanos;
+        ports.loop().schedule(restNanos, this::refill);
     }
 
     /** An offset past the end must not come right merely because the log grows past it again. */
