@@ -30,6 +30,11 @@ public interface Context extends KeyState {
 
     Timers timers();
 
+    /** The rows of a table that the stage names in {@link Stage.Builder#readingBroadcast}, as they are now. */
+    default <K, V> BroadcastTable.Rows<K, V> rows(BroadcastTable<K, V> table) {
+        throw new UnsupportedOperationException(getClass().getName() + " has no broadcast tables");
+    }
+
     /** Adds one to a counter, if this call takes effect. */
     default void count(Counter counter) {
         count(counter, 1);

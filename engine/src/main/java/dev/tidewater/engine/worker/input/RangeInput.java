@@ -10,6 +10,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Watermark;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The records that one range has read and not yet processed, in the order of their turns. */
 public sealed interface RangeInput permits InputQueue, MergedInput {
@@ -37,8 +38,8 @@ public sealed interface RangeInput permits InputQueue, MergedInput {
 
     void removeHead();
 
-    /** Shows each record once, in order, with the watermark that it will have at the head. */
-    void lookAhead(Lookout lookout);
+    /** Shows each record once, in order, with the watermark that it will have at the head. It stops before a batch that is not ready. */
+    void lookAhead(Predicate<InputBatch> isReady, Lookout lookout);
 
     /** The watermark at the head. It may cost a call of the job's function. */
     long watermark();
