@@ -17,6 +17,15 @@ OAUTHBEARER lacked a library, no login plug-in could be added, and a name that m
 Only the last was built. The writer does not read the topic's limit. It cuts a record when Kafka refuses it, and remembers the size. That needs no right, follows a limit that is
 lowered, lets compression count, and leaves a job on an open Kafka with exactly the appends that it had. It costs a term one to five refused requests.
 
+One worker drained a backlog that wrote 200 MB of random state, in commits of 2 MiB, to one broker on loopback. Three rounds on each of two journals, in turn, gave these times from sealing to counting:
+
+| the journal's limit | ms for 2 MiB |
+| --- | --- |
+| 17 MiB: whole | 14.0, 12.0, 16.1 |
+| 1 MiB: three parts | 13.1, 16.8, 14.6 |
+
+So parts cost nothing that shows there. A worker has two connections to a broker for its journal, so three parts take two round trips. That was not measured on a slow link. Commits under 1 MB, which are those of a job that keeps up, are never cut.
+
 A record is handed to a reader at its last part, with the offset of its first. The first half makes every reader's rule for fences right with no change, and the second makes every stored offset safe to trim to.
 
 What the model and the tests found:

@@ -11,6 +11,9 @@ Users of Flink and Kafka Streams watch lag with tools that read consumer groups,
 The controller already has each range's committed offset, so this needed no new message. It writes only those that have moved, and all of them once a minute, since Kafka forgets the offsets of an empty group.
 The writing is outside the engine, with Kafka's own admin client, because nothing depends on it. The choice of offsets is inside, where the simulator holds it to the journals.
 
+A range of an input that has gained partitions reports the sum of its sources' offsets. The first version took that for its own partition's, and a run showed 11,809 for a partition that ended at 4,471.
+It now goes by each source, and the workload `GROWTH` holds it to the partitions' ends.
+
 ## What a counter counts
 A function is run ahead of its turn, in rehearsals, and again after a failure, so a plain counter would count some events several times.
 

@@ -98,7 +98,12 @@ public final class PartitionIds {
      * is never stored.
      */
     public int idOfSource(int stage, int index) {
-        return index < stages.get(stage).partitions() ? idOf(stage, index) : ADDED | (stage << INDEX_BITS) | index;
+        return idOfSource(stages.get(stage), stage, index);
+    }
+
+    /** The same for whoever has only that stage's row. */
+    public static int idOfSource(StageIds row, int stage, int index) {
+        return index < row.partitions() ? row.idOf(index) : ADDED | (stage << INDEX_BITS) | index;
     }
 
     public int stageOf(int id) {

@@ -1,8 +1,10 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.port.Partition;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The job's progress as a consumer group would show it: for each partition, an offset before which every record is committed. */
@@ -11,20 +13,36 @@ public final class CommittedOffsets {
 
     /** It leaves out a partition of which any range's offset is unknown, or may be of records that the topic no longer has. */
     public static Map<Partition, Long> in(JobStatus status) {
-        Map<Integer, Long> slowest = new HashMap<>();
-        for (RangeStatus range : status.ranges()) {
-            boolean isInDoubt = range.mayFailToRead() || range.reading() == RangeStatus.Reading.TRUNCATED;
-            slowest.merge(range.range().partition(), isInDoubt ? RangeStatus.UNKNOWN : range.offset(), Math::min);
-        }
+        List<RangeStatus> ranges = status.ranges();
+        Map<Integer, Long> slowest = slowestById(ranges);
         Map<Partition, Long> offsets = new LinkedHashMap<>();
-        for (JobStatus.Stage stage : status.stages()) {
-            for (int index = 0; index < stage.partitions(); index++) {
-                long offset = slowest.getOrDefault(stage.ids().idOf(index), RangeStatus.UNKNOWN);
+        for (int number = 0; number < status.stages().size(); number++) {
+            JobStatus.Stage stage = status.stages().get(number);
+            // A range of a grown input that stands still tells only the sum of its offsets, in partitions that it does
+            // not name.
+            boolean isKnown = stage.addedPartitions() == 0
+                    || ranges.stream()
+                            .noneMatch(range ->
+                                    stage.has(range.range()) && range.sources().isEmpty());
+            for (int index = 0; index < stage.partitions() + stage.addedPartitions(); index++) {
+                long offset =
+                        slowest.getOrDefault(PartitionIds.idOfSource(stage.ids(), number, index), RangeStatus.UNKNOWN);
                 // Two stages may read one topic.
-                offsets.merge(new Partition(stage.topic(), index), offset, Long::min);
+                offsets.merge(new Partition(stage.topic(), index), isKnown ? offset : RangeStatus.UNKNOWN, Long::min);
             }
         }
         offsets.values().removeIf(offset -> offset < 0);
         return offsets;
+    }
+
+    private static Map<Integer, Long> slowestById(List<RangeStatus> ranges) {
+        Map<Integer, Long> slowest = new HashMap<>();
+        for (RangeStatus range : ranges) {
+            for (SourceStatus source : range.bySource()) {
+                boolean isInDoubt = range.mayFailToRead() || source.reading() == RangeStatus.Reading.TRUNCATED;
+                slowest.merge(source.partition(), isInDoubt ? RangeStatus.UNKNOWN : source.offset(), Math::min);
+            }
+        }
+        return slowest;
     }
 }

@@ -2,7 +2,9 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CommittedOffsets;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
@@ -26,7 +28,9 @@ import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,6 +158,7 @@ final class GrowthSimulation extends Simulation {
         patience.await("the job to be created", () -> unless(life.followed > 0, "it is not"));
         senders.start();
         answerTheJob();
+        watchGroupOffsets();
         life.storm();
         runForPartOfTheStorm();
         // A job from a savepoint has the level that the controllers pin.
@@ -174,6 +179,36 @@ final class GrowthSimulation extends Simulation {
         }
         life.calm();
         finish();
+        patience.await(
+                "the group to show every partition's end",
+                () -> unless(groupOffsets().equals(ends()), "it shows " + groupOffsets()));
+    }
+
+    private void watchGroupOffsets() {
+        Map<Partition, Long> ends = ends();
+        groupOffsets().forEach((partition, shown) -> {
+            if (shown > ends.getOrDefault(partition, 0L)) {
+                throw new Violation(
+                        "P5", "the group would show " + partition + " at " + shown + ", but the ends are " + ends);
+            }
+        });
+        timeline().after(Timeline.SECONDS, this::watchGroupOffsets);
+    }
+
+    /** Of the input, as Kafka's tools would be shown them. */
+    private Map<Partition, Long> groupOffsets() {
+        Map<Partition, Long> offsets =
+                new HashMap<>(life.operator.status().map(CommittedOffsets::in).orElse(Map.of()));
+        offsets.keySet().removeIf(partition -> !partition.topic().equals(Tallies.INPUT));
+        return offsets;
+    }
+
+    private Map<Partition, Long> ends() {
+        Map<Partition, Long> ends = new HashMap<>();
+        kafka.partitions(Tallies.INPUT)
+                .forEach(log -> ends.put(
+                        new Partition(Tallies.INPUT, ends.size()), log.extent().end()));
+        return ends;
     }
 
     private int anyCount() {
