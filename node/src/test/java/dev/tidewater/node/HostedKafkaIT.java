@@ -109,15 +109,20 @@ class HostedKafkaIT {
             awaitGroupOffsets();
             await().atMost(Run.PATIENCE).until(() -> countHoards(cluster), count -> count == KEYS.size());
 
+            // Either may have joined first.
+            assertThat(cluster.status().workers()).hasSize(1);
+            String first = cluster.status().workers().getFirst().id();
+            String second = first.equals("w1") ? "w2" : "w1";
+
             sendToEveryKey();
             cluster.run("rescale", 2, "--wait").succeeds();
             sendToEveryKey();
             awaitEveryCount();
             sendToEveryKey();
-            cluster.kill("w1");
-            cluster.wipe("workers/w1");
+            cluster.kill(first);
+            cluster.wipe("workers/" + first);
             cluster.awaitStatus(status -> status.running()
-                    && status.workers().stream().map(Status.Worker::id).noneMatch("w1"::equals));
+                    && status.workers().stream().map(Status.Worker::id).noneMatch(first::equals));
             sendToEveryKey();
             awaitEveryCount();
 
@@ -133,10 +138,10 @@ class HostedKafkaIT {
             assertThat(kafka.tokensGiven.get()).isGreaterThan(tokens);
 
             cluster.run("down").succeeds();
-            assertThat(Files.readString(cluster.directory().resolve("logs/w1.log")))
+            assertThat(Files.readString(cluster.directory().resolve("logs/" + first + ".log")))
                     .containsOnlyOnce("The hoard is open")
                     .doesNotContain("closed");
-            assertThat(Files.readString(cluster.directory().resolve("logs/w2.log")))
+            assertThat(Files.readString(cluster.directory().resolve("logs/" + second + ".log")))
                     .containsOnlyOnce("The hoard is open")
                     .containsOnlyOnce("The hoard is closed");
             assertThat(Files.readString(cluster.directory().resolve("logs/c1.log")))
