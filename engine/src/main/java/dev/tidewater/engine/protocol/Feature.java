@@ -70,11 +70,16 @@ public enum Feature {
     /** An earlier owner compresses the state that it sends. */
     COMPRESSED_STATE(1),
 
+    /** A heartbeat has figures for each stage. */
+    STAGE_VITALS(1),
+
     /** A heartbeat says what arrives for each range, and what that costs. */
     DEMAND(1),
 
     /** A worker with no ranges says which files its earlier terms have left on its disk. */
-    LEFTOVER_FILES(1);
+    LEFTOVER_FILES(1),
+    /** An upgrade adds and drops stages. The table of partition ids then has gaps, and terms of two graphs are open at once. */
+    GRAPH_CHANGES(1);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();
