@@ -237,6 +237,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                         Collectors.mapping(topics::inputOf, Collectors.toList())));
         List<String> streams = new ArrayList<>(byWhetherTable.getOrDefault(false, List.of()));
         streams.removeAll(byWhetherTable.getOrDefault(true, List.of()));
+        job.broadcastTables().forEach(table -> streams.removeIf(table.topic()::equals));
         io.submit(() -> nearby.allow(streams));
     }
 

@@ -16,8 +16,7 @@ public final class CommittedOffsets {
         List<RangeStatus> ranges = status.ranges();
         Map<Integer, Long> slowest = slowestById(ranges);
         Map<Partition, Long> offsets = new LinkedHashMap<>();
-        for (int number = 0; number < status.stages().size(); number++) {
-            JobStatus.Stage stage = status.stages().get(number);
+        for (JobStatus.Stage stage : status.stages()) {
             // A range of a grown input that stands still tells only the sum of its offsets, in partitions that it does
             // not name.
             boolean isKnown = stage.addedPartitions() == 0
@@ -25,8 +24,7 @@ public final class CommittedOffsets {
                             .noneMatch(range ->
                                     stage.has(range.range()) && range.sources().isEmpty());
             for (int index = 0; index < stage.partitions() + stage.addedPartitions(); index++) {
-                long offset =
-                        slowest.getOrDefault(PartitionIds.idOfSource(stage.ids(), number, index), RangeStatus.UNKNOWN);
+                long offset = slowest.getOrDefault(PartitionIds.idOfSource(stage.ids(), index), RangeStatus.UNKNOWN);
                 // Two stages may read one topic.
                 offsets.merge(new Partition(stage.topic(), index), isKnown ? offset : RangeStatus.UNKNOWN, Long::min);
             }
