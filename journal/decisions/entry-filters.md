@@ -29,6 +29,8 @@ One worker on four cores of a busy machine, with a cache of 32 MiB. Each round s
 
 Without the last change, the filters of compacted runs pushed out live ones, and those never came back.
 
+A run of 450,000 ids on real processes, with a cache of 8 MiB, went through a rescale and a kill. It reported exactly the 22,468 repeats that were sent.
+
 ## What is left
 We had guessed 15 to 20 µs. Reads fell from 30 µs to 4, but each new id is now a page of one cell in its key's tree. Searching and sweeping those trees takes about 12 µs, and the collector 14. Flushes and compactions take 9.
 Ids that are a `Long` are not filtered, and a repeated id still reads every layer down to the one that has it.

@@ -32,5 +32,18 @@ It is written back over the array that it had, which leaves no garbage in the ol
 
 Keys of over 4 KiB or 24 pages stay open, since opening copies the whole key. So do all keys while the cache is under a sixteenth full. A key of over 2 KiB that needs a larger array first gives up the pages that it has walked past.
 
+## In a move and a failover
+One run of each build, with the later changes to flushes, loads and the collector's options too. All processes shared four cores of a busy machine, and every answer was right.
+
+    ./tidewater bench grow-shrink-kill --meters 60000 --history 700 --import --rate 8000 --workers 1 --peak 2 --partitions 4 \
+        --warm-up 15s --steady 10s --window 10s --tail 2s --control 0s --bill 500 --seed 7 --worker-heap 1g
+
+| | before | after |
+| --- | --- | --- |
+| the worst second's p99 in the shrink, ms | 152 | 141 |
+| the longest wait after the kill, ms | 1,335 | 1,405 |
+
+Both runs were still over 13 s behind from their cold start when the steady stretch began, and had not caught up by the grow. So they say nothing about a grow, and both reported the promise as broken.
+
 ## What it does not do
 We aimed at 1 KB a key. A flat key's overhead is about 350 bytes, where it was about 600, but a cache that has room still keeps what it has read. These meters took 2.6 KB each, which is their whole history.
