@@ -8,8 +8,9 @@ A tester who wrote none of these changes tried to break what [the second reading
 | On `0be9cb75`, a job `shop` started from a savepoint of `shop-v2` and took one of its own. The first was detached and deleted | The second had lost its files | Fixed, as [P2](../bugs/bug-P2-pool-of-a-longer-name.md) |
 | `promises/check.sh 5102 0` on `0be9cb75`, with all five new traps and `RATE=300` | PR16 and PR41 failed after the first trap: three workers were still up to 1,536 events behind. All 117,465 events were right | Too much for four cores, on which the check needs seven: the load average was over 110, and filling alone took 122 s. Three quarters of the state was only in the store. The run was not repeated on more cores |
 | An input grew from 4 to 6 to 12 partitions within a second, while the workers were paused for two. On `b2b1f010`, before growth was merged | The job went on by itself, and called itself healthy. It rejected 33 sound events that a producer had sent by 6 | Fixed: it now asks first. The same trial then gave 12,400 of 12,400 |
-| An input grew to 12 partitions under a job that shows its offsets in a consumer group | The group showed 11,809 for a partition that ended at 4,471, and lacked the new partitions. All results were right | A range's offset had become the sum over its partitions. The group now goes by each partition's own |
+| An input grew to 12 partitions under a job that shows its offsets in a consumer group | The group showed 11,809 for a partition that ended at 4,471, and lacked the new partitions. All results were right | A range's offset had become the sum over its partitions. Fixed: after a growth and a change of the graph, the group showed the end of each of six partitions |
 | The cluster's own controller was killed while `upgrade` changed the graph, twice. On `5524837f`, before that was merged | The graph changed, but the command then stopped the only controller left, and hung. All results were right | Fixed. The same kill, with a growth of the input just after it, then gave 13,520 of 13,520 |
+| `simulate --from 92000 --seeds 60` on `cf74e287` | Seeds 92013 and 92059 failed P1: a key counted one event more than was sent | The workload was out of date. Its last step grows the input and sends records that its oracle does not note, since the job used to block. It now keeps the job from following |
 
 Two trials of growth gave no verdict, since the tester's own consumer could not read zstd. The trial of graph changes ran out of time in its last step, and was judged from its topics.
 In the first trial with idle partitions, seven windows were still open when it looked, which was within the 20 s that a new owner waits.
@@ -52,3 +53,5 @@ Not tried: schema registries, Kafka Connect, logins, `--start`, mirrors, erasure
 | `DeadMachinesTest` | It has two new cases for a leader that was itself paused, each with a planted bug |
 | The tests that changed for growing inputs and for a partition's first record | Sound. Four keep the old behaviour under `--ask-on-growth`, and the others now demand the right answer |
 | `HostedKafkaIT` | As strict. It kills the worker that was active first, where it had assumed which that was |
+| `LedgerSimulation` | As strict. It turns following off, and still demands the block |
+| `LocalClusterBugsIT` and `CompatibilityTest` | As strict. Each still demands a refusal, now that an upgrade may add a stage or a first timer |
