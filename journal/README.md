@@ -80,6 +80,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Offsets in a group, a job's own metrics, and resources](decisions/job-metrics.md)
 - [Reading a whole history](decisions/whole-histories.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
+- [Bills, orders and returns](decisions/bills-in-a-move.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md)
 

@@ -7,6 +7,8 @@ The [first pacer](pacing.md) knew that events were late, but not why. On 2-core 
 - **Its deadline outranked events.** One machine did 19,700 events/s while copying 4 MB/s, and 7,000 at the 40 MB/s that the deadline demanded. A source never yielded at all.
 - **One range bore the whole shortfall.** Behind an older backlog it got a turn twice a second, and 34 events/s.
 
+[A later page](bills-in-a-move.md) adds two rules, for fetches that queue and for an idle core.
+
 ## What we do
 Ten times a second a node looks at the age of its oldest event, at its loop's idle time, and at the time for which the loop had work but no core. `TransferRate` then yields,
 hurries or strolls, by the same rules on both sides. A range that is late for state tells its source so, with each request.
