@@ -80,9 +80,13 @@ It used to check all its old files before it read any, and sent its misses to th
 
 Once any worker was overloaded, every plan evened out the whole fleet by the last seconds' load. In a recovery that load is mostly backlog, and one worker's return moved 41% of all keys where it had held 5%.
 A return now moves only the keys on that disk. No plan levels while state is moving, or to make up for a failure. We considered gathering workers that return together, but that
-would keep their ranges on the store for longer, and plans that move only their own keys do not get in each other's way. Neither change has been timed on real processes.
+would keep their ranges on the store for longer, and plans that move only their own keys do not get in each other's way.
+
+We froze one of two workers for 4 s under bills, with a slow store, on four crowded cores. It was fenced and came back, that plan moved 33% of the keys where its failover had moved 31%, and every answer was right.
+The longest wait was 8.4 s. We have no such run of the older build, and none with many workers behind.
 
 ## Not built
+- **A guard against needless rescues after a cold start.** In that run, and in one like it, the first backlog still caused a plan that moved 10 to 19% of the keys of an even load.
 - **Reading from a fenced worker that is still alive.** It gets its ranges back when it has joined again, which serves most of that purpose.
 - **A warm path for publishing.** A job of seven stages, with three workers and a broker on four cores, had a worst second of 0.8 s at 2,000 events/s and 2.5 s at 3,000.
   In its first 0.8 s the new owner linked 136 lambdas and similar classes, and about half of what it compiled was Kafka's client and our adapter. A spare may not publish, so warming that takes a broker of its own in the drill.
