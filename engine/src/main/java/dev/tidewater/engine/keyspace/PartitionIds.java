@@ -127,13 +127,19 @@ public final class PartitionIds {
      * is never stored.
      */
     public int idOfSource(int stage, int index) {
-        if (index < stages.get(stage).partitions()) {
-            return idOf(stage, index);
+        return idOfSource(stages.get(stage), index);
+    }
+
+    /** The same for whoever has only that stage's row. */
+    public static int idOfSource(StageIds row, int index) {
+        if (index < row.partitions()) {
+            return row.idOf(index);
         }
-        if (index >= 1 << INDEX_BITS || idOf(stage, 0) >= ADDED >> INDEX_BITS) {
-            throw new IllegalArgumentException("stage " + stage + " cannot follow its topic to partition " + index);
+        if (index >= 1 << INDEX_BITS || row.idOf(0) >= ADDED >> INDEX_BITS) {
+            throw new IllegalArgumentException(
+                    "the stage of partition " + row.idOf(0) + " cannot follow its topic to partition " + index);
         }
-        return ADDED | (idOf(stage, 0) << INDEX_BITS) | index;
+        return ADDED | (row.idOf(0) << INDEX_BITS) | index;
     }
 
     public int stageOf(int id) {

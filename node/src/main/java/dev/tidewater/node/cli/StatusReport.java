@@ -41,6 +41,11 @@ final class StatusReport {
                                                         stage.addedPartitions().orElse(0))
                                                 .sum(),
                                 "partition")));
+        status.stages()
+                .forEach(stage -> stage.readFactor()
+                        .ifPresent(factor -> text.append(
+                                "Since topic %s has grown, its records are fetched up to %d times as often.\n"
+                                        .formatted(stage.topic(), factor))));
         problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
         status.problems().stream()
                 .filter(note -> !problems.contains(note))

@@ -11,6 +11,8 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.GrowthSighting;
@@ -18,6 +20,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +97,14 @@ public final class GrowthFollower {
                 .distinct()
                 .sorted()
                 .toList();
+        List<Integer> unknown = request.counts().stream()
+                .filter(count -> !input.history().hasHad(count))
+                .toList();
+        if (seen.isEmpty()
+                && unknown.size() == 1
+                && input.history().countsInBetween().anyMatch(unknown::contains)) {
+            return assessMissed(stage, unknown.getFirst());
+        }
         if (seen.isEmpty()) {
             return new Assessment.Refused("no worker has seen topic " + input.topic() + " with more than the "
                     + input.topicPartitions() + " partitions that the job reads");
@@ -112,8 +123,7 @@ public final class GrowthFollower {
                             .formatted(input.topic(), input.topicPartitions(), seen.getLast(), seen));
         }
         if (!isReady(stage)) {
-            return new Assessment.Refused(
-                    "some range of stage " + input.stage() + " is waiting for an owner; try again when it has one");
+            return notReady(input);
         }
         StringJoiner text = new StringJoiner(" ");
         text.add("Stage %s reads all %d partitions of %s, and keeps its state."
@@ -128,6 +138,23 @@ public final class GrowthFollower {
         }
         doubtAboutOrder(stage, counts).ifPresent(text::add);
         return new Assessment.Possible(text.toString(), () -> propose(stage, counts));
+    }
+
+    private Assessment assessMissed(int stage, int count) {
+        JobTopology.Input input = inputOf(stage);
+        if (!isReady(stage)) {
+            return notReady(input);
+        }
+        return new Assessment.Possible(
+                ("Stage %s also takes the records of %s that were sent by %d partitions, and keeps its state. Those that it has rejected stay in the dead letters."
+                                + " It may have applied later events of the same producers and keys, or closed windows, before the rest.")
+                        .formatted(input.stage(), input.topic(), count),
+                () -> propose(stage, List.of(count, input.topicPartitions())));
+    }
+
+    private static Assessment notReady(JobTopology.Input input) {
+        return new Assessment.Refused(
+                "some range of stage " + input.stage() + " is waiting for an owner; try again when it has one");
     }
 
     private void followIfSafe(int stage, List<GrowthSighting> sightings) {
@@ -189,11 +216,11 @@ public final class GrowthFollower {
         List<Growth> growths = new ArrayList<>(input.state().growths());
         counts.forEach(count -> growths.add(Growth.proposed(count, new Epoch(state.nextEpoch()))));
         LOG.info(
-                "Topic {} has grown from {} partitions to {}, and stage {} follows it",
+                "Stage {} follows topic {} from {} partitions through {}",
+                input.stage(),
                 input.topic(),
                 input.topicPartitions(),
-                counts.getLast(),
-                input.stage());
+                counts);
         decide(stage, growths);
         planning.renew(
                 epochsOf(stage).filter(EpochState::isCurrent).toList(),
@@ -209,14 +236,20 @@ public final class GrowthFollower {
                         && epoch.successors().stream().anyMatch(next -> next.compareTo(first) >= 0))
                 .toList();
         if (last.stream().allMatch(EpochState::isClosed)) {
-            List<Growth.Start> starts = GrowthStarts.after(
-                    last.stream().map(epoch -> epoch.closing().orElseThrow()).toList(),
-                    state.layout().ids());
-            decide(
-                    stage,
-                    growths.stream()
-                            .map(growth -> growth.awaitsStarts() ? growth.startingAt(starts) : growth)
-                            .toList());
+            List<Checkpoint> closings =
+                    last.stream().map(epoch -> epoch.closing().orElseThrow()).toList();
+            PartitionHistory history = inputOf(stage).history();
+            PartitionIds ids = state.layout().ids();
+            List<Growth> started = new ArrayList<>(growths);
+            for (int i = 0; i < growths.size(); i++) {
+                if (growths.get(i).awaitsStarts()) {
+                    List<Growth.Start> starts = history.wasMissed(i + 1)
+                            ? GrowthStarts.afterStrays(closings, ids, history, growths.get(i - 1))
+                            : GrowthStarts.after(closings, ids);
+                    started.set(i, growths.get(i).startingAt(starts));
+                }
+            }
+            decide(stage, started);
         }
     }
 
