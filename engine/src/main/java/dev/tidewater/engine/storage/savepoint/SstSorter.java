@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -110,15 +111,20 @@ public final class SstSorter implements AutoCloseable {
                 pieces *= 2;
             }
             int width = Keys.HASH_LIMIT / pieces;
-            for (int from = 0; from < Keys.HASH_LIMIT; from += width) {
-                Slice slice = new Slice(from, from + width);
-                int turn = bucket * pieces + from / width;
-                Optional<SstFile> run =
-                        pieces == 1 ? Optional.of(merge(spilled).run()) : mergeWithin(slice, spilled, newFile(turn));
+            // If all buckets began with their first slice, they would all be at the same few servers of a spread store.
+            int first = new SplittableRandom(bucket).nextInt(pieces);
+            Map<Integer, SstView> byPiece = new TreeMap<>();
+            for (int step = 0; step < pieces; step++) {
+                int piece = (first + step) % pieces;
+                Slice slice = new Slice(piece * width, (piece + 1) * width);
+                Optional<SstFile> run = pieces == 1
+                        ? Optional.of(merge(spilled).run())
+                        : mergeWithin(slice, spilled, newFile(bucket * pieces + piece));
                 if (run.isPresent()) {
-                    uploaded.add(upload(run.get()));
+                    byPiece.put(piece, upload(run.get()));
                 }
             }
+            uploaded.addAll(byPiece.values());
             deleteAll(spilled);
         }
         return uploaded;
