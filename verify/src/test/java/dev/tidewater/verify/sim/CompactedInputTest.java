@@ -78,7 +78,8 @@ class CompactedInputTest extends StagedCounts {
         cluster.kafka().empty(Cluster.TOPICS.control());
         cluster.kafka().empty(Cluster.TOPICS.journal());
         cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
-        count(3);
+        // A fetch may end within a longer gap, and the problem then names only its start.
+        count(2);
         only(INPUT).compactByKey();
 
         cluster.startFrom(new Origin(savepoint, JobSchema.of(cluster.job(), List.of()), false, why -> {
@@ -90,6 +91,6 @@ class CompactedInputTest extends StagedCounts {
         rescaleToOne();
 
         assertRight(2);
-        assertThat(problems()).anyMatch(problem -> problem.contains("compaction has removed offsets 2 to 3"));
+        assertThat(problems()).anyMatch(problem -> problem.contains("compaction has removed offsets 2 to 2"));
     }
 }
