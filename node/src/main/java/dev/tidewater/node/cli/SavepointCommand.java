@@ -80,7 +80,7 @@ final class SavepointCommand {
             @Option(names = "--no-wait", description = "Prints its id as soon as it is begun.") boolean noWait,
             @Mixin Output output) {
         RemoteSavepoints savepoints = new RemoteSavepoints(target.job());
-        SavepointInfo info = savepoints.take(label, stop);
+        SavepointInfo info = savepoints.take(label, stop, System.err::println);
         String id = info.id();
         Poll untilReport = new Poll(REPORT_INTERVAL);
         while (!noWait && info.isUnderWay()) {

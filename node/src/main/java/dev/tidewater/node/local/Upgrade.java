@@ -252,7 +252,7 @@ final class Upgrade {
                     // A job takes one at a time, and an upgrade that was interrupted may have begun it.
                     .filter(info -> info.isUnderWay() && info.label().equals(LABEL))
                     .findFirst()
-                    .orElseGet(() -> savepoints.take(Optional.of(LABEL), false))
+                    .orElseGet(() -> savepoints.take(Optional.of(LABEL), false, progress))
                     .id();
             Supplier<SavepointInfo> latest = () -> Poll.whileUnavailable(PATIENCE, () -> savepoints.find(id));
             while (!Poll.until(WARM_UP_PATIENCE, () -> !latest.get().isUnderWay())) {

@@ -2,20 +2,25 @@ package dev.tidewater.node.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.engine.controller.savepoints.SavepointScheduler;
+import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** A running job's savepoints, over HTTP. */
 public final class RemoteSavepoints {
     private static final Pattern LAST_LINE = Pattern.compile("\n\\{\"type\":\"end\",\"cells\":[0-9]+}\n\\z");
     private static final int TAIL_BYTES = 64;
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
 
     private final RemoteJob job;
 
@@ -23,12 +28,35 @@ public final class RemoteSavepoints {
         this.job = job;
     }
 
-    public SavepointInfo take(Optional<String> label, boolean stop) {
-        return job.send(
-                "POST",
-                SavepointInfo.PATH,
-                Json.write(new SavepointInfo.Order(label, Optional.of(stop))),
-                SavepointInfo.class);
+    /** A job takes one at a time. Nobody can know when the schedule begins one, so this waits for such a one to end. */
+    public SavepointInfo take(Optional<String> label, boolean stop, Consumer<String> progress) {
+        byte[] order = Json.write(new SavepointInfo.Order(label, Optional.of(stop)));
+        while (true) {
+            try {
+                return job.send("POST", SavepointInfo.PATH, order, SavepointInfo.class);
+            } catch (ProblemException refusal) {
+                String id = scheduledCauseOf(refusal).orElseThrow(() -> refusal);
+                do {
+                    progress.accept("Waiting for the scheduled savepoint " + id + ". Deleting it ends the wait.");
+                } while (!Poll.until(REPORT_INTERVAL, () -> !isUnderWay(id)));
+            }
+        }
+    }
+
+    private Optional<String> scheduledCauseOf(ProblemException refusal) {
+        String reason = String.valueOf(refusal.getMessage());
+        if (!reason.contains(SavepointTaker.BUSY)) {
+            return Optional.empty();
+        }
+        return list().stream()
+                .filter(info -> info.label().startsWith(SavepointScheduler.LABEL_PREFIX))
+                .map(SavepointInfo::id)
+                .filter(reason::contains)
+                .findFirst();
+    }
+
+    private boolean isUnderWay(String id) {
+        return list().stream().anyMatch(info -> info.id().equals(id) && info.isUnderWay());
     }
 
     public SavepointInfo find(String id) {

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * instance. So it keeps no state of its own, and never touches those of an operator or of another job of the same name.
  */
 public final class SavepointScheduler {
+    public static final String LABEL_PREFIX = "scheduled by ";
+
     private static final Logger LOG = LoggerFactory.getLogger(SavepointScheduler.class);
     private static final Duration LONGEST_WAIT_AFTER_FAILURE = Duration.ofMinutes(5);
 
@@ -44,7 +46,7 @@ public final class SavepointScheduler {
         this.state = context.state();
         this.taker = taker;
         this.schedule = schedule;
-        this.label = "scheduled by " + state.layout().instance();
+        this.label = LABEL_PREFIX + state.layout().instance();
     }
 
     public void start() {

@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
 
 /** Takes a job's savepoints, one at a time. {@link LoggedSavepoint} has the steps. */
 public final class SavepointTaker {
+    /** Follows the id of the savepoint that is in the way of another. */
+    public static final String BUSY = " is still being taken; wait for it, or delete it";
+
     private static final Logger LOG = LoggerFactory.getLogger(SavepointTaker.class);
     private static final int TIMEOUTS_TO_FIND_A_CUT = 20;
     private static final int MOST_PAUSES = 5;
@@ -128,8 +131,7 @@ public final class SavepointTaker {
             return Optional.of("the job's graph is being changed; try again in a few seconds");
         }
         if (state.savingUnderWay().isPresent()) {
-            return state.savingUnderWay()
-                    .map(other -> "savepoint " + other.id() + " is still being taken; wait for it, or delete it");
+            return state.savingUnderWay().map(other -> "savepoint " + other.id() + BUSY);
         }
         for (JobTopology.Input input : state.layout().inputs()) {
             // Once the log had grown over the loss, a job that started from these offsets would skip records unawares.
