@@ -15,6 +15,10 @@ While a partition does not answer, `ExcessSearches` makes one of its searches at
 
 Partitions that do answer are still searched once for each fenced term. A restart of 1,000 workers with 1,000 output partitions around an election therefore takes a million searches, 1,024 at a time. That has not been run.
 
+## It came back in part
+`ExcessSearches` forgot an outage whenever its delay passed with no search held. But each `TailCheck` waits up to 400 ms before it asks again, so that happened often. The next search then went out at once and began a new outage with a delay of 10 ms.
+The rate therefore still depended on how many terms had the partition in scope. The test counted 3,271 searches a second, and 2,600 half a minute later. Now only an answer ends an outage, so a partition is asked at most once in 400 ms after the first second.
+
 ## Test
 `WideOutputsTest.anOfflineOutputIsNotAskedAgainAndAgainForEveryFencedTerm` fails without the fix.
 

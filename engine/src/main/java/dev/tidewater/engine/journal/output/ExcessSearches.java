@@ -24,8 +24,21 @@ public final class ExcessSearches {
             BooleanSupplier isWanted,
             Consumer<Result<Integer>> then) {}
 
-    /** The searches of a partition that does not answer. */
-    private record Outage(Deque<Search> held, Backoff backoff) {}
+    /**
+     * The searches of a partition that does not answer. Only an answer ends it. That none is held says nothing, since callers wait
+     * before they ask again, and each would then begin a new outage with the shortest delay.
+     */
+    private static final class Outage {
+        final Deque<Search> held = new ArrayDeque<>();
+        final Backoff backoff;
+
+        /** The delay has passed with no search to make, so the next one need not wait. */
+        boolean isDue;
+
+        Outage(Backoff backoff) {
+            this.backoff = backoff;
+        }
+    }
 
     private final Ports ports;
     private final Deque<Search> waiting = new ArrayDeque<>();
@@ -55,11 +68,14 @@ public final class ExcessSearches {
             Partition partition = search.partition();
             Outage outage = outages.get(partition);
             if (outage != null) {
-                outage.held().add(search);
+                outage.held.add(search);
+                if (outage.isDue) {
+                    tryNext(partition, outage);
+                }
             } else if (search.isWanted().getAsBoolean()) {
                 run(search, result -> {
                     if (isUnanswered(result) && !outages.containsKey(partition)) {
-                        Outage begun = new Outage(new ArrayDeque<>(), new Backoff(ports.loop()));
+                        Outage begun = new Outage(new Backoff(ports.loop()));
                         outages.put(partition, begun);
                         tryLater(partition, begun);
                     }
@@ -69,23 +85,25 @@ public final class ExcessSearches {
     }
 
     private void tryLater(Partition partition, Outage outage) {
-        outage.backoff().retry("it does not answer", () -> {
-            Search next = outage.held().pollFirst();
-            while (next != null && !next.isWanted().getAsBoolean()) {
-                next = outage.held().pollFirst();
-            }
-            if (next == null) {
+        outage.backoff.retry("it does not answer", () -> tryNext(partition, outage));
+    }
+
+    private void tryNext(Partition partition, Outage outage) {
+        Search next = outage.held.pollFirst();
+        while (next != null && !next.isWanted().getAsBoolean()) {
+            next = outage.held.pollFirst();
+        }
+        outage.isDue = next == null;
+        if (next == null) {
+            return;
+        }
+        run(next, result -> {
+            if (isUnanswered(result)) {
+                tryLater(partition, outage);
+            } else {
                 outages.remove(partition);
-                return;
+                waiting.addAll(outage.held);
             }
-            run(next, result -> {
-                if (isUnanswered(result)) {
-                    tryLater(partition, outage);
-                } else {
-                    outages.remove(partition);
-                    waiting.addAll(outage.held());
-                }
-            });
         });
     }
 
