@@ -12,6 +12,9 @@ import java.util.zip.CRC32C;
 
 /** Several independent stores as one. An object's name decides which of them holds it; nothing is replicated. */
 final class SpreadStore implements OpenStore {
+    /** A message that named a hundred servers would hide its own point. */
+    private static final int MOST_NAMED = 3;
+
     private final List<OpenStore> shares;
 
     SpreadStore(List<OpenStore> shares) {
@@ -96,7 +99,9 @@ final class SpreadStore implements OpenStore {
 
     @Override
     public String location() {
-        return shares.stream().map(OpenStore::location).collect(Collectors.joining(" and "));
+        String named =
+                shares.stream().limit(MOST_NAMED).map(OpenStore::location).collect(Collectors.joining(" and "));
+        return shares.size() <= MOST_NAMED ? named : named + " and " + (shares.size() - MOST_NAMED) + " more";
     }
 
     @Override
