@@ -37,6 +37,12 @@ The price is that an idle job confirms its ends every 266 ms, so that a lone rec
 
 Logging a bound on the clock would be stricter than these rules, but results would then stop when there is no controller.
 
+**"Clocks that follow each other agree to the millisecond."** In `STOPPED_JOINS` seed 7, the table's worker read 4 to 5 ms ahead of the stream's, which `ProgressClock` tolerates.
+It confirmed an end at 7.270 by its clock. A change and then an event were sent just after that, and the event was read at 7.266 by the other clock. The mark freed the event without the change.
+In that seed the lead came from the simulator, whose monotonic clocks run up to 5 ms ahead within a busy step. A suspension of 4 ms does the same, as
+`anEventSeesTheRowJustBeforeItThoughOneWorkersClockIsALittleBehind` shows. A mark now names a time 5 ms before its question, and a round comes at least 6 ms after the read that asks for it.
+That should add about 5 ms to a join's latency. The table above is from before this change, and was not measured again.
+
 **"A timestamp that is 5 ms older than its record's arrival is from a wrong clock."** [A second reading](../runs/second-reading-after-f82a90be.md) saw 2 of 13,040 events get a later row on a crowded machine.
 A sound sender takes longer than that whenever it lingers or lacks a core. The join then disbelieved the stamp, and showed the event any change that was read up to 100 ms after it.
 That fits the run, in which the transactional table was spared: its changes take longer to become visible, which hides the event's delay. The run itself was not traced.

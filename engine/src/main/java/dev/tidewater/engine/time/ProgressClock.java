@@ -39,7 +39,12 @@ public final class ProgressClock {
         this.setNanos = nanos.getAsLong();
     }
 
-    /** For saying that all before a time has been read. */
+    /** For saying that all before a time has been read. Another node compares it with its own clock, which may be a little behind. */
+    public long passedEverywhereMillis() {
+        return earliestMillis() - TOLERANCE_MILLIS;
+    }
+
+    /** The earlier of its two readings. */
     public long earliestMillis() {
         return setMillis + (nanos.getAsLong() - setNanos) / NANOS_PER_MILLI;
     }

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.Joins;
@@ -22,8 +23,9 @@ final class ProgressRounds {
     private static final int MIN_ROUNDS_PER_WISH = 2;
     private static final long MAX_WISH_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** A round frees only the records that were read in an earlier millisecond. */
-    private static final long CLOCK_STEP_NANOS = Duration.ofMillis(1).toNanos();
+    /** A round frees only the records that were read longer before it than the nodes' clocks may differ. */
+    private static final long CLOCK_STEP_NANOS =
+            Duration.ofMillis(ProgressClock.TOLERANCE_MILLIS + 1).toNanos();
 
     /** Often enough for a lone record to count as read promptly. */
     private static final long IDLE_ROUND_NANOS =
@@ -91,7 +93,7 @@ final class ProgressRounds {
     }
 
     private void announce(long now, long roundNanos) {
-        long shortestNanos = MIN_ROUNDS_PER_WISH * roundNanos;
+        long shortestNanos = MIN_ROUNDS_PER_WISH * Math.max(roundNanos, CLOCK_STEP_NANOS);
         boolean isCovered = wishNanos > 0 && wantedUntilNanos - now > wishNanos / 2;
         if (isCovered && (now - announcedNanos < roundNanos || !joins.clock().hasLeapt())) {
             return;

@@ -96,6 +96,30 @@ class JoinWaitsTest extends StagedCounts {
         }
     }
 
+    /** A machine cannot tell so short a suspension from rounding, and with no controller nobody sets its clock. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void anEventSeesTheRowJustBeforeItThoughOneWorkersClockIsALittleBehind(int worker) {
+        cluster.ensureWorkers(3);
+        pass(5);
+        operator.client().command(new Command.Rescale(3), _ -> {});
+        pass(10);
+        cluster.controllers().forEach(Machine::losePower);
+        pass(10);
+        Runnable wake = cluster.workers().get(worker).loop().suspend();
+        world.timeline().runFor(4 * MILLIS);
+        wake.run();
+
+        for (int row = 1; row <= 200; row++) {
+            produce(ROWS, row, 0);
+            produce(INPUT, 0, 0);
+            world.timeline().runFor((100 + row) * MILLIS);
+        }
+        pass(1);
+
+        assertThat(laterResults()).isEqualTo(upTo(200));
+    }
+
     @Test
     void aJoinThatKeepsUpShowsARowToTheNextEventHoweverOldItsTimestamp() {
         for (int row = 1; row <= 60; row++) {

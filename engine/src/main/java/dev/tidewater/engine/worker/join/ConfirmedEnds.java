@@ -36,7 +36,7 @@ public final class ConfirmedEnds implements InputProgress {
             return;
         }
         asking = true;
-        long askedMillis = clock.earliestMillis();
+        long askedMillis = clock.passedEverywhereMillis();
         if (isOwed) {
             wantedMillis = askedMillis;
             isOwed = false;
