@@ -23,7 +23,7 @@ final class Campaign {
     static final List<CoverageMark> JOIN_MARKS =
             List.of(CoverageMark.JOIN_HELD_AN_EVENT, CoverageMark.JOIN_USED_AN_EARLIER_ROW);
 
-    /** Every mark that a few thousand seeds of the ledger should reach. */
+    /** Every mark that the ledger can reach. A few thousand seeds should reach all but the one that ServiceOutageTest scripts. */
     static final List<Enum<?>> MARKS = Stream.<Enum<?>[]>of(
                     CoverageMark.values(), Situation.values(), Fault.values(), Weather.Mishap.values(), Order.values())
             .flatMap(Arrays::stream)

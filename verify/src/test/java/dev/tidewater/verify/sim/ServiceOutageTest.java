@@ -7,6 +7,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.clients.Operator;
@@ -23,6 +24,12 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class ServiceOutageTest {
+    /**
+     * A call must fail ahead of its turn, behind one that then blocks the range. The ledger's seeds do that only by luck, so
+     * {@link SimulationTest} leaves this path to the script here.
+     */
+    static final CoverageMark RARE_PATH = CoverageMark.FAILED_CALL_RETRIED_EARLY;
+
     private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
     private static final int EVENTS = 1_000;
 
@@ -57,6 +64,7 @@ class ServiceOutageTest {
         world.timeline().runFor(3 * scenario.settings().failureTimeout().toNanos());
 
         assertThat(results).isEqualTo(EVENTS);
+        assertThat(world.coverage().count(RARE_PATH)).as(RARE_PATH.name()).isPositive();
     }
 
     /** It rides out the simulator's own failures, and throws in the outage. */
