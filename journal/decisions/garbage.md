@@ -17,4 +17,4 @@ One collector comes from the design. The other options were set down afterwards,
 Three [planted bugs](planted-bugs.md) delete too early, and `chaos` checks that the store and the journal level off.
 
 **The price.** Nothing is deleted without a controller, or while any worker has yet to report. Each round lists the whole store, which
-[we expect to hurt](../../docs/scale.md#calculated-what-breaks-first-at-ten-times-that) at thousands of workers.
+[we expect to hurt](../runs/earlier-scale.md#calculated-what-breaks-first-at-ten-times-that) at thousands of workers.

@@ -2,7 +2,7 @@
 
 **Problem.** Nothing had run on more than a dozen workers, and a run on a thousand machines can be afforded about once. So we read the code for
 whatever grows with the fleet, simulated 1,000 workers, and then ran 1,000 real ones as threads of four JVMs, with real Kafka and TCP, on ten
-shared cores. That last is a throwaway program and far short of cores, which is what made it useful. [docs/scale.md](../../docs/scale.md) has the figures.
+shared cores. That last is a throwaway program and far short of cores, which is what made it useful. [The record of the runs](../runs/earlier-scale.md) has the figures.
 
 The simulator passed at the first try. It charges nothing for computing and has no Kafka client, so it could see neither of the two real faults.
 
@@ -75,7 +75,7 @@ and with less inlining, which took the compiler to 8%; and it no longer walks th
 
 ## The controller in a shrink under load
 That measurement had no load and no S3, and it misled us. [bench/crowd](../../bench/crowd/README.md) has both, and showed that the controller had not become cheaper:
-its shrink cost as much as in the build that missed the target, and steadily it cost more. [docs/scale.md](../../docs/scale.md#the-controller-under-a-thousand-workers)
+its shrink cost as much as in the build that missed the target, and steadily it cost more. [The record of the runs](../runs/earlier-scale.md#the-controller-under-a-thousand-workers)
 has the runs. Profiles found these, and together the changes halved the shrink. They were not timed one by one.
 
 | found | cost | now |

@@ -5,7 +5,7 @@
 Every figure comes from `./tidewater bench`, with every answer checked; all answers were right.
 [bench/README.md](../../bench/README.md) defines the figures and scenarios. Lists give every run, the bad ones too, and pairs are
 grow / shrink. *Shortened* runs watch about 20 s of steady traffic and 15 to 20 s of each rescale, where the full ones watch 60 and 30.
-All machines are virtual. A single machine's broker does not flush, for any engine. [Scale](../../docs/scale.md) has the runs with hundreds of workers.
+All machines are virtual. A single machine's broker does not flush, for any engine. [Scale](earlier-scale.md) has the runs with hundreds of workers.
 
 *Separate machines* means [bench/machines](../../bench/machines): each worker has 2 cores and 4 GiB for everything, page cache included, with three brokers
 of 4 cores and snapshots in S3. Their hosts are shared, their network is tunnelled on their own cores, and two of them can differ twofold.

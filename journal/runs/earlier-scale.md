@@ -1,15 +1,15 @@
-# Scale
+# Scale, in builds before release 0.1
 
 Tidewater is designed for a made-up electricity company, which these pages call Kestrel. Its metering job has 40 million meters, 2 TB of state and
 3 million events a second, on 200 workers that grow to 320 each evening. A rescale should add under 500 ms to p99 (*the promise*), and if possible under 100 (*the aim*).
 We could not run all that at once, so runs have either **many keys** (40 million meters with a short history) or **deep state** (400,000 with a full one): about 20 GB.
-They are of builds before release 0.1. [The benchmarks](benchmarks.md) have this build at one worker's true share.
+They are of builds before release 0.1. [The manual](../../docs/scale.md) has the present figures.
 
-This page keeps what was **measured** apart from what is **calculated**. [The journal](../journal/decisions/scale.md) has what broke on the way, and
-[bench/README.md](../bench/README.md#what-the-figures-mean) defines the figures: *control*, for one, is the added p99 of a stretch with no rescale.
+This page keeps what was **measured** apart from what is **calculated**. [The journal](../decisions/scale.md) has what broke on the way, and
+[bench/README.md](../../bench/README.md#what-the-figures-mean) defines the figures: *control*, for one, is the added p99 of a stretch with no rescale.
 
 ## Measured on separate machines
-With [bench/machines](../bench/machines/README.md), and every answer checked and right. Workers have 1 core and 4 GiB, and there are 320 partitions, 8 S3 servers and two
+With [bench/machines](../../bench/machines/README.md), and every answer checked and right. Workers have 1 core and 4 GiB, and there are 320 partitions, 8 S3 servers and two
 controllers. The machines are virtual, share their hosts, and tunnel their network on their own cores. Not the defaults: `failure-timeout=3s`, `commit-interval=50ms`,
 senders (the load generator's machines) that linger 40 ms, and brokers that recompress with zstd. There were two clusters, and **their figures cannot be compared**:
 
@@ -35,19 +35,19 @@ A figure should be the median of three runs, and no row has three.
 - Each plan moved 37.5% of the keys, the minimum. That was 8.5 to 8.8 GB of state, and 14 to 16 GB sent, which counts the working set too.
   No move read from the store, and no healthy worker was fenced.
 - **The earlier miss was the load generator's limit, met because some brokers were slow.** It could send a partition only 64 KB for each round trip to its broker.
-  [The journal](../journal/decisions/scale.md#the-sender-that-could-not-keep-up) has the evidence. The mended sender has not been run on hosts as busy as A's.
+  [The journal](../decisions/scale.md#the-sender-that-could-not-keep-up) has the evidence. The mended sender has not been run on hosts as busy as A's.
 
 ### Deep state
 ![p99 over time, deep state](charts/scale-deep.svg)
 
 - **It keeps the promise and misses the aim.** Workers used 28 cores in all, brokers 36 and the controller 0.4. Brokers' machines were 65% busy.
 - The grow moved 7.5 GB in 133 ranges. A worker had 83 connections at 200 workers and 91 at 320, at the median. No healthy worker was fenced.
-- Its shrink read 790 pieces from the store though nothing had failed, and the shrink from 960 read 8,200. That is [mended](../journal/decisions/scale.md#moves-that-read-from-the-store).
+- Its shrink read 790 pieces from the store though nothing had failed, and the shrink from 960 read 8,200. That is [mended](../decisions/scale.md#moves-that-read-from-the-store).
 
 ### A thousand machines
 964 workers, of which eight had 4 cores; 22 brokers with their logs in memory; commits every 100 ms. Four machines that had waited most for their hosts as brokers were made
 workers. The workers joined within 31 s of each other, and none was fenced. The controller used 0.31 cores steadily, 0.38 growing and **0.54** shrinking, against a target of half a core.
-Its plans were of 7.9 and 8.7 GB, but bytes [cannot be held against the minimum](../journal/decisions/placement.md#a-plan-is-measured-in-keys); that build did not log the share of keys.
+Its plans were of 7.9 and 8.7 GB, but bytes [cannot be held against the minimum](../decisions/placement.md#a-plan-is-measured-in-keys); that build did not log the share of keys.
 
 The controller has been [made cheaper since](#the-controller-under-a-thousand-workers), but **that shrink has not been repeated on separate machines**. Two tries on cluster B, with three workers to a machine, were given up before
 live traffic, with no verdict: each time a broker's machine lost its links to dozens of workers' machines. In the first the job did not start in four minutes, while the controller
@@ -87,7 +87,7 @@ Only the twenty that were killed or paused were fenced.
   So 160 workers reach 96% of sixteen times the rate of 10, and 320 only 48% of thirty-two times. What the engine could do at those sizes is not shown.
 - The rows flatter the larger fleets: the meters are the same throughout, so a worker has fewer, and one result covers more events. A worker sent 127 bytes an event at 10 workers, and 54 at 40.
 - Its shrinks moved 52.9% of the keys (320 → 160), 75.2% and 74.7%, where an even load needs 50, 75 and 75. The first is **over the limit** of 2%. The planner
-  [probably took changes since the last snapshot for state](../journal/decisions/placement.md#the-shrink-that-moved-529). That is mended, but has not been run on a cluster again.
+  [probably took changes since the last snapshot for state](../decisions/placement.md#the-shrink-that-moved-529). That is mended, but has not been run on a cluster again.
 - An earlier ladder on cluster A, with the sender's fault, drained 1.1, 7.4, 8.8 and 7.9 million events/s, and held the same rates with a p99 of 193, 226, 504 (not held) and 497 ms.
 
 ## Measured in the simulator
@@ -112,7 +112,7 @@ Its connections to Kafka follow the brokers that lead its partitions: eight to e
 
 ## Computed by the planner
 The shipped planner on the tests' model of a job, for every number of partitions from 201 to 700. `BalanceTest` and `SequenceTest` assert the limits on a sample.
-[The journal](../journal/decisions/placement.md) has other sizes, and what is possible at all.
+[The journal](../decisions/placement.md) has other sizes, and what is possible at all.
 
 | | limit | 200 → 320 → 200 |
 | --- | --- | --- |
@@ -144,13 +144,13 @@ Single runs on cores that other work shared; unless a row says otherwise, ten co
 The run of 1,000 was far short of cores: growing to 960 took 50 s, and 203 starved workers were fenced. Every answer was right.
 
 ### The controller under a thousand workers
-With [bench/crowd](../bench/crowd/README.md): a controller alone on one core, and 1,000 real workers as threads on four others, over real TCP, Kafka and S3.
+With [bench/crowd](../../bench/crowd/README.md): a controller alone on one core, and 1,000 real workers as threads on four others, over real TCP, Kafka and S3.
 They join at once, and the job goes 600 → 960 → 600 at 6,000 events/s. The figures are the controller's cores in each of three runs; the first three rows ran in turn.
 
 | build | `failure-timeout` | steady | grow, first 10 s | shrink, first 10 s | shrink, first 25 s | 1,000 joining, first 10 s |
 | --- | --- | --- | --- | --- | --- | --- |
 | `8739297`, which used 0.54 on separate machines | 3 s | 0.22, 0.23, 0.22 | 0.44, 0.34, 0.33 | 0.80, 0.67, 0.78 | 0.59, 0.49, 0.53 | 0.77, 0.72, 0.69 |
-| `29d0ab0`, before [the last changes](../journal/decisions/scale.md#the-controller-in-a-shrink-under-load) | 3 s | 0.28, 0.29, 0.25 | 0.36, 0.48, 0.35 | 0.75, 0.85, 0.82 | 0.50, 0.49, 0.46 | 0.84, 0.93, 0.79 |
+| `29d0ab0`, before [the last changes](../decisions/scale.md#the-controller-in-a-shrink-under-load) | 3 s | 0.28, 0.29, 0.25 | 0.36, 0.48, 0.35 | 0.75, 0.85, 0.82 | 0.50, 0.49, 0.46 | 0.84, 0.93, 0.79 |
 | with them (`04e9c73`, before a rebase) | 3 s | 0.21, 0.19, 0.19 | 0.31, 0.34, 0.32 | **0.39, 0.35, 0.32** | **0.26, 0.23, 0.22** | 0.63, 0.74, 0.68 |
 | the same | 1.5 s, the default | 0.25, 0.27, 0.23 | 0.39, 0.36, 0.36 | 0.42, 0.44, 0.35 | 0.29, 0.30, 0.26 | 0.73, 0.67, 0.70 |
 
@@ -166,8 +166,8 @@ Kestrel's, from the figures above, for 320 partitions, commits every 50 ms and s
 
 | | | because |
 | --- | --- | --- |
-| state | 1.9 TB; 9.5 GB a worker at night, 6 GB at the peak | 134 billion slots of [14.2 bytes](../journal/decisions/run-files.md) |
-| a worker's memory | 4 GiB | it is the [one worker's true share](benchmarks.md) row; the disk needs room for merges too |
+| state | 1.9 TB; 9.5 GB a worker at night, 6 GB at the peak | 134 billion slots of [14.2 bytes](../decisions/run-files.md) |
+| a worker's memory | 4 GiB | it is the [one worker's true share](earlier-benchmarks.md) row; the disk needs room for merges too |
 | brokers take in | 585 MB/s, and 1.8 GB/s with replicas; 0.95 GB/s with zstd | 195 or 105 bytes an event |
 | brokers send | 1.6 GB/s | two replicas, the input 1.4 times, and one reader of the outputs |
 | batches | 25,000 a second | 8,000 input, 6,400 journal, 6,400 usage, 4,000 notices |
@@ -180,7 +180,7 @@ Kestrel's, from the figures above, for 320 partitions, commits every 50 ms and s
 | the network in a move | 4 to 8 GB/s between workers | the same |
 
 The move does not get longer with the fleet, since it is 120 separate transfers. With 5 → 8 workers, the same 6 GB each took
-[43 to 49 s](benchmarks.md).
+[43 to 49 s](earlier-benchmarks.md).
 
 ## Calculated: what breaks first at ten times that
 3,200 workers, 3,200 partitions and 30 million events a second, in the order that we expect trouble.
