@@ -444,7 +444,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 
 **Open**
 - [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
-- [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
+- [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and at 2 TB
+- [FL1](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). A backlog of a few seconds can move a quarter of a large job's state
+- [FL2](bugs/bug-FL2-slow-links-fence-many-workers.md). When many links to the brokers are slow, workers are fenced in vain
 - [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation

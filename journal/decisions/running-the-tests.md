@@ -56,3 +56,6 @@ After that fix `ChaosIT` alone was run again on two cores, and passed in 5:37.
 By `f82a90be` the suite had grown to hours on two cores, so no new user would finish it. `./tidewater test` now runs every module's unit tests, a few
 seeds of each simulated job and one real cluster. `test all` adds the rest, with the same limits and seeds, and CI runs both.
 Cutting the seeds or the fault runs for everybody was the other option. It would have weakened the only tests that find protocol bugs.
+
+With the scripted simulations in batches and the searches for planted bugs in one pool, both tiers and their builds took 26 minutes on 32 cores, and 28.5 before.
+The longest part is `PlantedBugsIT`.

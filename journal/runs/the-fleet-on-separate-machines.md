@@ -34,3 +34,31 @@ public shrink's 448 and for the 3,807. The bills' shrink was ours: the relay had
 The tenth lost one machine in about 45 machine-hours, and earlier runs lost more. With 128 stores that have no replicas, that ends about every second run. So the stores form mirrored pairs (`MirroredStore`), which takes 192.
 Importing a lost store's files again was the other way. It costs 20 shards' imports with every machine waiting, and cannot be done once the job has started.
 Commits are 50 ms apart and senders linger for 40 ms, as in the earlier runs at this rate, because brokers pay for each batch and were the limit of the tenth. Faults at this size wait until the tenth's findings are mended.
+
+One run, at `1041b805` but for changes to tests and docs. [The manual](../../docs/scale.md) has its figures, and [a table](the-fleet-seconds.csv) has each second of fifteen loaders, merged.
+No more than 500 machines could be had, so the 120 evening workers ran two to a machine. With a first import that was given up, it cost about 880 core-hours.
+
+### Getting there
+| what happened | what was done |
+| --- | --- |
+| Each process tried the 192 cold stores one after another, for 4.5 minutes | It asks them all at once |
+| Every partition began its import with the same slice, so all wrote to the same 12 pairs: 2.6 GB/s, and one disk filled | Each begins with another slice: 8 GB/s at first |
+| Importers still queued at the few stores with slow disks. The last tenth of the bytes took nearly as long as the rest | Not mended. One store was stopped for four minutes, so that its pair went on without it |
+| A problem in `status` named all 192 stores before it said what was wrong | It names three pairs |
+| The loaders began to age the history at different moments. Within seconds a plan to spread hot ranges moved **28.8% of all keys**, 496 GiB, and the next plan 16.7% | Not mended: [FL1](../bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). Both controllers were restarted with `--leave-hot-ranges` |
+
+### Under load
+| what happened | what it showed |
+| --- | --- |
+| The load began at its full rate, on caches that had never seen it | 114 workers fell behind, and the longest wait was 165 s. The median was back under 310 ms after 40 s. The control fell into the end of this, with a worst second of 11.8 s, so it is no control |
+| One worker's host withheld 45% of its processor, and it handled a fifth of its events | The check needs 60%, so the job kept it, and `status` said only that it was behind. It was killed by hand |
+| In the grow, p99 rose from about 450 ms to 4,988 in 6 s, and fell as evenly, with the median unmoved | So a few ranges stood still for up to 9.7 s. The relay was fast. The four workers furthest behind 25 s later were old owners, and three of them had been among the last in the warm-up. The workers' logs were not kept, and the cause is not known |
+| 15 s into the shrink a new owner was fenced for its disk | It was back with its state 9 s later |
+| At 99% of the shrink a worker's machine and a store's were lost | The failover cost a longest wait of 2.5 s, and the store's pair carried on |
+| Then round trips to 16 of the 24 brokers rose to hundreds of ms for two minutes, and the relay's p99 to 9 s | 48 workers were fenced, in about 80 plans, and p99 reached 16.7 s: [FL2](../bugs/bug-FL2-slow-links-fence-many-workers.md). Ten machines with idle spares were given back from 11 s after it began, which may have prolonged it |
+
+The first loader waits for a moment at which nothing moves, and none came before the machines had to go. The other fifteen were told by hand to end, and then billed and checked as usual.
+The first had reported no wrong answer by then, but never made its last checks. When it alone was still sending, a plan that replaced one more lost machine moved 305 GB, probably for the same reason as in FL1.
+
+**Wrong guesses.** We expected the brokers or the controller to be the limit, and neither was while the network was sound. What a fleet adds is that some machine is always slow. A slow 1% decides the p99, and
+the two mechanisms that react to slowness were tuned on fleets in which it is rare.

@@ -55,3 +55,6 @@ Not tried: schema registries, Kafka Connect, logins, `--start`, mirrors, erasure
 | `HostedKafkaIT` | As strict. It kills the worker that was active first, where it had assumed which that was |
 | `LedgerSimulation` | As strict. It turns following off, and still demands the block |
 | `LocalClusterBugsIT` and `CompatibilityTest` | As strict. Each still demands a refusal, now that an upgrade may add a stage or a first timer |
+| `CompactedInputTest` | As strict. Its gap is one offset, so that no fetch can end inside it |
+| `SimulationTest` and `ServiceOutageTest` | As strict. About one seed in a thousand reached `FAILED_CALL_RETRIED_EARLY`, so a script must now reach it |
+| A case of `PlannerTest` in place of `ReturnUnderBacklogTest` | **Weaker**, so the test was written again with less state. It fails without the order of plans or `takeBack`, but not without `mayLevel` |
