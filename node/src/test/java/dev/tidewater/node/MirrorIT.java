@@ -103,9 +103,18 @@ class MirrorIT {
                                 .succeeds());
                 rounds = visitors.stop();
                 await().atMost(Run.PATIENCE).until(() -> west.read("visits").size() == rounds * Visitors.KEYS);
+                Run swapped = Run.tidewater(
+                        "savepoint",
+                        "translate",
+                        savepoint,
+                        "--store=" + backup,
+                        "--bootstrap=" + west.bootstrap(),
+                        "--mirror=" + east.bootstrap());
+                assertThat(swapped.failsInOneLine()).contains("is not the topic that the job has read");
             }
             assertThat(stampLimitOf(west, "counts")).isGreaterThan(stampLimitOf(east, "counts"));
             first.close();
+            assertThat(offsets).content().startsWith("TOPIC");
             assertThat(OffsetsFile.read(offsets).get("visits"))
                     .allMatch(offset -> offset.offset() < offset.saved().orElseThrow());
 
@@ -187,8 +196,32 @@ class MirrorIT {
                 await().atMost(Run.PATIENCE)
                         .ignoreExceptions()
                         .until(() -> west.read("visits").size() == 1);
+
+                abortOneVisitAndCommitAnother(east);
+                await().atMost(Run.PATIENCE).until(() -> keysIn(west).contains("committed"));
+                assertThat(keysIn(west)).doesNotContain("aborted");
             }
         }
+    }
+
+    private static void abortOneVisitAndCommitAnother(StockKafka kafka) throws Exception {
+        try (var producer = kafka.producer(Map.of("transactional.id", "visitor"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("visits", "aborted".getBytes(UTF_8), new byte[1]))
+                    .get();
+            producer.abortTransaction();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("visits", "committed".getBytes(UTF_8), new byte[1]))
+                    .get();
+            producer.commitTransaction();
+        }
+    }
+
+    private static List<String> keysIn(StockKafka kafka) {
+        return kafka.read("visits").stream()
+                .map(record -> new String(record.key(), UTF_8))
+                .toList();
     }
 
     /** As an output is an hour after a job has written to it. */

@@ -20,8 +20,13 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** Kafka's own clients, set up as a user of the job would have them. */
 record StockKafka(String bootstrap) {
     KafkaProducer<byte[], byte[]> producer() {
-        return new KafkaProducer<>(
-                Map.of("bootstrap.servers", bootstrap), new ByteArraySerializer(), new ByteArraySerializer());
+        return producer(Map.of());
+    }
+
+    KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
+        Map<String, Object> config = new HashMap<>(settings);
+        config.put("bootstrap.servers", bootstrap);
+        return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
     Admin admin() {

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.TopicId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -32,13 +36,39 @@ public final class MirrorTranslator implements AutoCloseable {
     /** Markers of transactions and aborted records can lie before an offset, so the search for a record there widens from this. */
     private static final int FIRST_LOOK_BACK = 16;
 
+    private final Map<String, String> originalConfig;
     private final Reader original;
     private final Reader mirror;
 
     /** Takes the settings of Kafka's own consumer. */
     public MirrorTranslator(Map<String, String> originalConfig, Map<String, String> mirrorConfig) {
+        this.originalConfig = originalConfig;
         this.original = new Reader(originalConfig);
         this.mirror = new Reader(mirrorConfig);
+    }
+
+    /**
+     * A mirror has the same records, so nothing else would show that it has been given in the place of its original.
+     *
+     * @throws IOException if the original's topic is not the one that the offsets are of
+     */
+    public void requireOriginal(String topic, TopicId read) throws IOException {
+        try (Admin admin = Admin.create(new HashMap<String, Object>(originalConfig))) {
+            TopicDescription description = admin.describeTopics(List.of(topic))
+                    .allTopicNames()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .get(topic);
+            TopicId found = Leader.idOf(Objects.requireNonNull(description).topicId());
+            if (found.contradicts(read)) {
+                throw new IOException(
+                        "%s has the id %s, so it is not the topic that the job has read, which had %s. Check that --bootstrap is the job's Kafka, and not the mirror"
+                                .formatted(topic, found, read));
+            }
+        } catch (CompletionException | KafkaException e) {
+            throw new IOException("cannot describe topic " + topic + " at --bootstrap: " + e.getMessage(), e);
+        }
     }
 
     /** @throws IOException with what to do, if the two do not show where that offset is */

@@ -68,11 +68,17 @@ final class TranslateCommand implements Runnable {
     @Override
     public void run() {
         NativeCompression.load(Optional.empty());
+        // This comes first, since it also keeps the log of Kafka's clients out of what is printed.
+        Savepoint savepoint = readSavepoint();
         Table table = new Table(1, "TOPIC", "PARTITION", "SAVED-OFFSET", "OFFSET");
         try (MirrorTranslator translator = new MirrorTranslator(
                 new KafkaAccess(bootstrap, kafkaConfig).clientConfig(),
                 new KafkaAccess(mirror, mirrorConfig).clientConfig())) {
-            Savepoint savepoint = Services.savepointsIn(store).manifest(JobOptions.savepointId(id));
+            for (Savepoint.Input input : savepoint.inputs()) {
+                if (!input.isInternal() && input.topicId().isPresent()) {
+                    translator.requireOriginal(input.topic(), input.topicId().get());
+                }
+            }
             for (Place place : placesIn(savepoint)) {
                 String copy = prefix + place.topic();
                 table.add(
@@ -86,6 +92,14 @@ final class TranslateCommand implements Runnable {
         }
         // Nothing is printed unless all is, so no file is left that looks whole.
         System.out.print(table);
+    }
+
+    private Savepoint readSavepoint() {
+        try {
+            return Services.savepointsIn(store).manifest(JobOptions.savepointId(id));
+        } catch (IOException e) {
+            throw new ProblemException(String.valueOf(e.getMessage()), e);
+        }
     }
 
     private record Place(String topic, int partition, long offset) {}

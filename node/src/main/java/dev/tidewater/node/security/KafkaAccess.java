@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.config.SaslConfigs;
@@ -23,6 +25,9 @@ import org.apache.kafka.common.config.SaslConfigs;
  *     this can print a password.
  */
 public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile) {
+    private static final String ALLOWED = "org.apache.kafka.sasl.oauthbearer.allowed.";
+    private static final Set<String> GIVEN_PROPERTIES = System.getProperties().stringPropertyNames();
+
     public Map<String, String> clientConfig() {
         Map<String, String> config =
                 new HashMap<>(settingsFile.map(KafkaAccess::read).orElse(Map.of()));
@@ -46,6 +51,12 @@ public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile)
         }
         Map<String, String> settings = new HashMap<>();
         properties.stringPropertyNames().forEach(name -> settings.put(name, properties.getProperty(name)));
+        // Kafka would ignore that setting, which may be the one that turns encryption on.
+        if (!settings.keySet().stream().allMatch(name -> name.matches("\\p{Print}*"))) {
+            throw new ProblemException(
+                    "--kafka-config " + file
+                            + " has a byte order mark, or another odd character in a setting's name; save it as plain text without that");
+        }
         // Kafka would ignore the rest and talk in the clear.
         if (!settings.containsKey(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG)
                 && settings.keySet().stream().anyMatch(name -> name.matches("(ssl|sasl)\\..*"))) {
@@ -64,7 +75,7 @@ public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile)
 
     /**
      * Kafka opens only the addresses and files that a system property lists, for the sake of servers that take client settings from
-     * strangers. This file is the operator's own. A list that the operator has given stands.
+     * strangers. This file is the operator's own. A list that the operator has given stands. One command may read several files.
      */
     private static void allow(String kind, Map<String, String> settings, String... names) {
         List<String> named = Stream.of(names)
@@ -72,9 +83,14 @@ public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile)
                 .filter(Objects::nonNull)
                 .map(String::strip)
                 .toList();
-        if (!named.isEmpty()) {
+        if (!named.isEmpty() && !GIVEN_PROPERTIES.contains(ALLOWED + kind)) {
             System.getProperties()
-                    .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed." + kind, String.join(",", named));
+                    .merge(
+                            ALLOWED + kind,
+                            String.join(",", named),
+                            (earlier, more) -> Stream.of((earlier + "," + more).split(",", -1))
+                                    .distinct()
+                                    .collect(Collectors.joining(",")));
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -22,7 +23,10 @@ import java.util.stream.Stream;
  */
 public final class OffsetsFile {
     /** No topic's name has any of these. */
-    private static final Pattern SEPARATOR = Pattern.compile("\\h*[,;|\\t]\\h*|\\h+");
+    private static final Pattern SEPARATOR = Pattern.compile("[,;|\\t]");
+
+    private static final String BLANKS = "\\h+";
+    private static final String OUTSIDE_QUOTES = "(?=(?:[^\"]*+\"[^\"]*+\")*+[^\"]*+$)";
 
     /** As {@code kafka-get-offsets} prints it. */
     private static final Pattern WITH_COLONS = Pattern.compile("([^:\\s]+):(\\d+):(\\d+)");
@@ -39,6 +43,10 @@ public final class OffsetsFile {
     private final Path file;
     private final Map<String, List<StartAt.Offset>> byTopic = new TreeMap<>();
     private Optional<Columns> header = Optional.empty();
+
+    /** The header's goes for all its rows, so that neither an empty cell nor a comma within a number shifts a column. */
+    private String headersSeparator = BLANKS;
+
     private int lineNumber;
 
     private OffsetsFile(Path file) {
@@ -62,34 +70,47 @@ public final class OffsetsFile {
     }
 
     private Map<String, List<StartAt.Offset>> parse(List<String> lines) throws IOException {
-        boolean hasHeader =
-                lines.stream().anyMatch(line -> headerIn(fieldsOf(line)).isPresent());
+        boolean hasHeader = lines.stream().anyMatch(line -> headerIn(line).isPresent());
         for (String line : lines) {
             lineNumber++;
-            List<String> fields = fieldsOf(line);
             if (REMARK.matcher(line).matches()) {
                 continue;
             }
-            if (headerIn(fields).isPresent()) {
-                header = headerIn(fields);
+            if (headerIn(line).isPresent()) {
+                header = headerIn(line);
+                headersSeparator = separatorOf(line);
             } else if (header.isPresent()) {
-                add(fields, header.get());
+                add(fieldsOf(line, headersSeparator), header.get());
             } else if (!hasHeader) {
-                addPlain(fields);
+                addPlain(fieldsOf(line, separatorOf(line)));
             }
         }
         return byTopic;
     }
 
-    private static List<String> fieldsOf(String line) {
+    /** Several tabs in a row only align columns, as blanks do. */
+    private static String separatorOf(String line) {
+        return SEPARATOR
+                .matcher(line)
+                .results()
+                .map(MatchResult::group)
+                .findFirst()
+                .filter(first -> !(first.isBlank() && line.contains("\t\t")))
+                .map(Pattern::quote)
+                .orElse(BLANKS);
+    }
+
+    private static List<String> fieldsOf(String line, String separator) {
         Matcher colons = WITH_COLONS.matcher(line);
         return colons.matches()
                 ? List.of(colons.group(1), colons.group(2), colons.group(3))
-                : Stream.of(SEPARATOR.split(line.replace("\"", ""), -1)).toList();
+                : Stream.of(line.split(separator + OUTSIDE_QUOTES, -1))
+                        .map(field -> field.replaceAll("^[\\h\"]+|[\\h\"]+$", ""))
+                        .toList();
     }
 
-    private static Optional<Columns> headerIn(List<String> fields) {
-        List<String> names = fields.stream()
+    private static Optional<Columns> headerIn(String line) {
+        List<String> names = fieldsOf(line, separatorOf(line)).stream()
                 .map(name -> name.toUpperCase(Locale.ROOT).replace('_', '-'))
                 .toList();
         return OFFSET_COLUMNS.stream()
