@@ -1,6 +1,6 @@
 # K67. Checkers that excuse more than the fault explains
 
-**Open.** Rank check, weak check. The simulator does not check that a read is committed while a lost journal is being replaced, and `tidewater chaos` takes the job's word for where its records in doubt begin, so an early read or a needless block could pass there. Runs with no remedy are judged exactly.
+**Fixed.** A weak check: around a remedy, an early read, a repeat or a needless block could have passed.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -20,14 +20,19 @@ The checkers knew that a remedy or an exception had happened, and not what it to
 
 With these, 2,000 seeds of `LEDGER`, 1,500 each of `ALARMS` and `OUTPUTS`, and 1,000 of `REQUESTS` passed. A first form failed four seeds of the alarms, because it took a record with no key for a key.
 
-What is left:
-- While the journal is being replaced, nothing shows how far an open epoch has committed. The checker could compare what was read with the offset at which that epoch closes, unless the remedy goes back. That has not been tried.
-- `Blocks.recoverFromStorm` asks Kafka whether the producer is forgotten and records are gone, but from the offset that the job names. Kafka's consumer shows no producer ids, so the checker has no offset of its own. It would have to read batch headers before each loss.
-- A resend's allowance does not ask who wrote the first copy. So a resumed producer could repeat the last results of another worker's keys.
+Three more were narrowed later:
+
+| excuse | it covered | it now covers |
+| --- | --- | --- |
+| the journal is being replaced | any read of a key with an open epoch | nothing. The read is noted, and judged by the offsets at which the key's epochs close |
+| a resend of N records | results that another producer had written first | only the resumed producer's own |
+| a block that `tidewater chaos` finds after a storm | a gap anywhere after the offset that the job names | only a gap that also follows that producer's last batch in the brokers' files |
+
+If all of a producer's batches are gone, nothing outside the job shows what it knew, so `chaos` accepts its offset. The simulator's `ResumptionChecker` asks in that case too whether the broker had remembered the producer.
 
 ## Test
 `RequestCheckerTest` has the first two rows. `CheckersTest` has the next two, in `aRemedyForOneRecordDoesNotExcuseAResultThatAnotherHadFollowed`, `aRemedyDoesNotExcuseADeadLetterThatAnotherOfItsKeyHadFollowed` and `aWaivedJournalDoesNotExcuseAReadBeyondAClosedEpoch`. All five fail with the old checkers.
 
 `CheckersTest.aRemedyDoesNotExcuseWhatAnotherProducerRepeats` has the producer.
 
-`CheckersTest.aReadUnderAWaivedJournalMayNotShowMoreThanItsEpochClosesWith` and `BlocksTest.aJobThatNamesTooEarlyAnOffsetDoesNotGetItsBlockConfirmed` are expected to fail. The last item has no test.
+`CheckersTest.aReadUnderAWaivedJournalMayNotShowMoreThanItsEpochClosesWith` and `BlocksTest.aJobThatNamesTooEarlyAnOffsetDoesNotGetItsBlockConfirmed` failed with the old checkers.

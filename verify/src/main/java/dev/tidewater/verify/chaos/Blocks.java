@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -236,17 +237,23 @@ record Blocks(Operator operator) {
         return isConfirmed(
                 cause,
                 producer -> operator.kafka().remembers(partition, producer),
+                producer -> operator.cluster().endOfLastBatch(partition, producer),
                 offset -> operator.kafka().hasGapFrom(partition, offset));
     }
 
-    /** A log that starts just at the offset no longer shows where a new leader began. */
-    static boolean isConfirmed(String cause, LongPredicate remembers, LongPredicate hasGapFrom) {
+    /**
+     * A log that starts just at the offset no longer shows where a new leader began. Whatever offset the job names, nothing is in
+     * doubt before a batch of that producer which Kafka still has.
+     */
+    static boolean isConfirmed(
+            String cause, LongPredicate remembers, LongUnaryOperator endOfLastBatch, LongPredicate hasGapFrom) {
         Matcher said = FORGOTTEN.matcher(cause);
         if (!said.lookingAt()) {
             return false;
         }
         long from = Math.max(0, Long.parseLong(said.group(2)) - (said.group(3) == null ? 0 : 1));
-        return !remembers.test(Long.parseLong(said.group(1))) && hasGapFrom.test(from);
+        long producer = Long.parseLong(said.group(1));
+        return !remembers.test(producer) && hasGapFrom.test(Math.max(from, endOfLastBatch.applyAsLong(producer)));
     }
 
     /** Each of the dead workers' terms may be blocked on each output, and they need not all show at once. */

@@ -131,7 +131,7 @@ final class LedgerSimulation extends Simulation {
         ownership = new OwnershipChecker(world.coverage(), this::onMove);
         ownership.excuse(cluster::hasReplaced);
         fences = new FenceChecker(world.coverage(), ownership);
-        reads = new ReadChecker(oracle, ownership::committedOffset);
+        reads = new ReadChecker(oracle, ownership::mayShow);
         progress = new ProgressChecker(world, scenario, cluster, operator::status);
         health = new HealthChecker(world, scenario, cluster, ownership, operator::status);
         twins = new TwinChecker(world.timeline(), cluster, ownership);
@@ -262,20 +262,19 @@ final class LedgerSimulation extends Simulation {
                     if (entry.headers().contains(new Header("truncated", "true"))) {
                         world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
                     }
-                    if (exactlyOnce.check(result, () -> isResent(partition, offset))) {
+                    if (exactlyOnce.check(
+                            result, producerAt(partition, offset), id -> resumptions.hasResumed(partition, id))) {
                         order.check(partition, result);
                         reads.check(result);
                     }
                 });
     }
 
-    private boolean isResent(Partition partition, long offset) {
-        return resumptions.hasResumed(
-                partition,
-                cluster.kafka()
-                        .partitions(partition.topic())
-                        .get(partition.index())
-                        .producerAt(offset));
+    private long producerAt(Partition partition, long offset) {
+        return cluster.kafka()
+                .partitions(partition.topic())
+                .get(partition.index())
+                .producerAt(offset);
     }
 
     private void storm(long nanos) {

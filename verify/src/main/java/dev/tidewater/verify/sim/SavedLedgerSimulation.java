@@ -27,7 +27,7 @@ final class SavedLedgerSimulation extends Simulation {
     private final Patience patience;
     private final LedgerOracle oracle = new LedgerOracle();
     private final LedgerSenders senders;
-    private final ReadChecker reads = new ReadChecker(oracle, this::committedOffset);
+    private final ReadChecker reads = new ReadChecker(oracle, this::mayShow);
     private final SavepointChecker savepoints;
     private final SaveAndRestore saveAndRestore;
     private final Upgrader upgrader;
@@ -115,7 +115,7 @@ final class SavedLedgerSimulation extends Simulation {
         }
     }
 
-    private long committedOffset(History key) {
-        return saveAndRestore.ownership().committedOffset(key);
+    private boolean mayShow(History key, long offset) {
+        return saveAndRestore.ownership().mayShow(key, offset);
     }
 }

@@ -152,10 +152,11 @@ public final class Administrator implements AutoCloseable {
     /** Whether any record from an offset on has been deleted or compacted. Nobody may have used transactions there. */
     public boolean hasGapFrom(TopicPartition partition, long offset) {
         long end = ends(List.of(partition)).getOrDefault(partition, 0L);
-        return read(Map.of(partition, offset)).stream()
-                        .filter(record -> record.offset() < end)
-                        .count()
-                < end - offset;
+        return offset < end
+                && read(Map.of(partition, offset)).stream()
+                                .filter(record -> record.offset() < end)
+                                .count()
+                        < end - offset;
     }
 
     public void deleteBelow(Map<TopicPartition, Long> offsets) {

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /** Three brokers, an S3 server, controllers and workers, all started as an operator would start them. */
 public final class Cluster implements AutoCloseable {
@@ -310,6 +311,16 @@ public final class Cluster implements AutoCloseable {
             repairs.add(sandbox.orElseThrow().cut(each, unreachable, Sandbox.Direction.DIALLING));
         }
         return Repair.ofAll(repairs);
+    }
+
+    /** The offset after a producer's last batch, in the copy of a partition that has the least of them, or 0 if that has none. */
+    public long endOfLastBatch(TopicPartition partition, long producerId) {
+        return brokers.stream()
+                .map(broker -> broker.directory().resolve("log").resolve(partition.toString()))
+                .filter(Files::isDirectory)
+                .mapToLong(copy -> Segments.endOfLastBatch(copy, producerId))
+                .min()
+                .orElse(0);
     }
 
     Path logOf(String name) {

@@ -19,9 +19,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class ExactlyOnceChecker {
 
     private final LedgerOracle oracle;
     private final Map<Series, List<Object>> published = new HashMap<>();
+    private final Map<Object, Long> firstWriters = new HashMap<>();
     private final Set<Line> totals = new HashSet<>();
     private final Set<Line> entries = new HashSet<>();
     private final Set<Place> deadLetters = new HashSet<>();
@@ -74,11 +76,11 @@ public final class ExactlyOnceChecker {
 
     /** Returns false for a repeat that was allowed. */
     public boolean check(LedgerResult result) {
-        return check(result, () -> true);
+        return check(result, 0, _ -> true);
     }
 
-    /** @param isResent whether this copy comes from a producer, and in a partition, that a remedy has named */
-    public boolean check(LedgerResult result, BooleanSupplier isResent) {
+    /** @param isResumed whether a remedy has named a producer in this copy's partition, which may then repeat what it had itself written */
+    public boolean check(LedgerResult result, long producerId, LongPredicate isResumed) {
         boolean first = switch (result) {
             case LedgerResult.Total(String key, Line line) -> {
                 requireTrue(line, key.equals(line.key()));
@@ -95,8 +97,13 @@ public final class ExactlyOnceChecker {
         };
         if (first) {
             published.computeIfAbsent(seriesOf(result), _ -> new ArrayList<>()).add(identityOf(result));
+            firstWriters.put(identityOf(result), producerId);
         }
-        if (!first && !replacesALostCopy(result) && !(isResent.getAsBoolean() && spendAllowance(result))) {
+        if (!first
+                && !replacesALostCopy(result)
+                && !(isResumed.test(producerId)
+                        && Objects.equals(firstWriters.get(identityOf(result)), producerId)
+                        && spendAllowance(result))) {
             throw new Violation("P1", result + " was published twice");
         }
         return first;

@@ -60,12 +60,16 @@ public final class OwnershipChecker {
         }
     }
 
+    /** An event that somebody was shown while the journal was waived, and the epochs that may have committed it. */
+    private record Unproved(History key, long offset, List<Tenure> open) {}
+
     private final Coverage coverage;
     private final Consumer<Move> onMove;
     private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
     private final Map<Term, WorkerInfo> workers = new HashMap<>();
     private final Set<Term> released = new HashSet<>();
     private final List<Term> failedOver = new ArrayList<>();
+    private final List<Unproved> unproved = new ArrayList<>();
     private int partitions;
     private boolean journalWaived;
     private Predicate<WorkerInfo> isKilledOnPurpose = _ -> false;
@@ -186,6 +190,18 @@ public final class OwnershipChecker {
         }
         advance(tenure, closing);
         tenure.ended = true;
+        unproved.removeIf(this::isSettled);
+    }
+
+    private boolean isSettled(Unproved shown) {
+        boolean haveEnded = shown.open().stream().allMatch(tenure -> tenure.ended);
+        if (haveEnded && tenuresOf(shown.key()).noneMatch(tenure -> tenure.offset > shown.offset())) {
+            throw new Violation(
+                    "P3",
+                    "offset " + shown.offset() + " of " + shown.key().key()
+                            + " was shown, but its epochs have closed and left it uncommitted");
+        }
+        return haveEnded;
     }
 
     void onCommit(JournalRecord.Commit commit) {
@@ -249,18 +265,24 @@ public final class OwnershipChecker {
     }
 
     /**
-     * All of a key's events before this offset are in commits that count. While the journal is waived nothing shows how far an open
-     * epoch has come, so there is no limit until the key's epochs are closed in the control log.
+     * Whether a key's event is in a commit that counts. While the journal is waived nothing shows how far an open epoch has come,
+     * so the event is then judged when the key's epochs are closed in the control log.
      */
-    public long committedOffset(History key) {
-        int hash = Keys.hash(Codecs.STRING.encode(key.key()));
-        long offset = 0;
-        for (Tenure tenure : tenures.values()) {
-            if (tenure.range.contains(key.partition(), hash)) {
-                offset = Math.max(offset, journalWaived && !tenure.ended ? Long.MAX_VALUE : tenure.offset);
-            }
+    public boolean mayShow(History key, long offset) {
+        if (tenuresOf(key).anyMatch(tenure -> tenure.offset > offset)) {
+            return true;
         }
-        return offset;
+        List<Tenure> open =
+                tenuresOf(key).filter(tenure -> journalWaived && !tenure.ended).toList();
+        if (!open.isEmpty()) {
+            unproved.add(new Unproved(key, offset, open));
+        }
+        return !open.isEmpty();
+    }
+
+    private Stream<Tenure> tenuresOf(History key) {
+        int hash = Keys.hash(Codecs.STRING.encode(key.key()));
+        return tenures.descendingMap().values().stream().filter(tenure -> tenure.range.contains(key.partition(), hash));
     }
 
     /** All of a partition's records before this offset are in commits that count. */

@@ -10,21 +10,21 @@ import dev.tidewater.verify.sim.world.Violation;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 
 /** P3: readers see only committed results, each of an exact prefix of the input, and never go back in time. */
 public final class ReadChecker {
     private final LedgerOracle oracle;
-    private final ToLongFunction<History> committedOffset;
+    private final BiPredicate<History, Long> mayShow;
 
     /** For each key, the most events that anybody has been shown, by a read or by an output. */
     private final Map<String, Integer> shown = new HashMap<>();
 
-    /** @param committedOffset the offset before which the journals hold a key's events */
-    public ReadChecker(LedgerOracle oracle, ToLongFunction<History> committedOffset) {
+    /** @param mayShow whether a key's event at an offset is committed */
+    public ReadChecker(LedgerOracle oracle, BiPredicate<History, Long> mayShow) {
         this.oracle = oracle;
-        this.committedOffset = committedOffset;
+        this.mayShow = mayShow;
     }
 
     public void check(LedgerResult result) {
@@ -64,7 +64,7 @@ public final class ReadChecker {
 
     private void show(Line line, String how) {
         Version version = oracle.version(line);
-        if (version.offset() >= committedOffset.applyAsLong(oracle.history(line.key()))) {
+        if (!mayShow.test(oracle.history(line.key()), version.offset())) {
             throw new Violation("P3", how + " shows " + line + ", but offset " + version.offset() + " is uncommitted");
         }
         shown.merge(line.key(), line.count(), Math::max);

@@ -69,7 +69,7 @@ public final class FleetSimulation {
         ownership = new OwnershipChecker(world.coverage(), _ -> {});
         exactlyOnce = new ExactlyOnceChecker(oracle);
         progress = new ProgressChecker(world, scenario, cluster, operator::status);
-        ReadChecker reads = new ReadChecker(oracle, ownership::committedOffset);
+        ReadChecker reads = new ReadChecker(oracle, ownership::mayShow);
         readers = new Readers(world, cluster, senders, reads);
         OrderChecker order = new OrderChecker(scenario.outputPartitions());
         cluster.kafka().observe(new FenceChecker(world.coverage(), ownership));

@@ -2,9 +2,7 @@ package dev.tidewater.verify.sim.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -73,11 +71,12 @@ class CheckersTest {
     @Test
     void aRemedyDoesNotExcuseWhatAnotherProducerRepeats() {
         ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
-        checker.check(total(1));
+        checker.check(total(1), 7, _ -> false);
         checker.allowRepeats(total(1).topic(), 1);
 
-        assertThatThrownBy(() -> checker.check(total(1), () -> false)).hasMessageContainingAll("P1", "twice");
-        assertThat(checker.check(total(1), () -> true)).isFalse();
+        assertThatThrownBy(() -> checker.check(total(1), 7, _ -> false)).hasMessageContainingAll("P1", "twice");
+        assertThatThrownBy(() -> checker.check(total(1), 8, _ -> true)).hasMessageContainingAll("P1", "twice");
+        assertThat(checker.check(total(1), 7, _ -> true)).isFalse();
     }
 
     @Test
@@ -92,7 +91,7 @@ class CheckersTest {
 
     @Test
     void aWaivedJournalDoesNotExcuseAReadBeyondAClosedEpoch() {
-        ReadChecker checker = new ReadChecker(oracle, closedAtWhileWaived(15)::committedOffset);
+        ReadChecker checker = new ReadChecker(oracle, closedAtWhileWaived(15)::mayShow);
 
         assertThatThrownBy(() -> checker.begin(key, true).accept(answer(2, 21)))
                 .hasMessageContainingAll("P3", "uncommitted");
@@ -104,17 +103,13 @@ class CheckersTest {
         Epoch open = new Epoch(2);
         List<ControlEvent.Move> moves = List.of(new ControlEvent.Move(open, Range.whole(0), new Term(1)));
         ownership.onDecision(planOf(moves));
-        ReadChecker checker = new ReadChecker(oracle, ownership::committedOffset);
+        ReadChecker checker = new ReadChecker(oracle, ownership::mayShow);
 
-        Throwable objection = catchThrowable(() -> {
-            checker.begin(key, true).accept(answer(2, 21));
-            ownership.onDecision(new ControlEvent.Closed(Checkpoint.empty(open, Range.whole(0), 15)));
-        });
+        checker.begin(key, true).accept(answer(2, 21));
 
-        KnownBug.expectFailure(
-                "K67",
-                "no checker objected",
-                () -> assertThat(objection).as("no checker objected").isNotNull());
+        assertThatThrownBy(
+                        () -> ownership.onDecision(new ControlEvent.Closed(Checkpoint.empty(open, Range.whole(0), 15))))
+                .hasMessageContainingAll("P3", "uncommitted");
     }
 
     @Test
@@ -151,7 +146,7 @@ class CheckersTest {
 
     @Test
     void showingAnUncommittedEventBreaksP3() {
-        ReadChecker checker = new ReadChecker(oracle, _ -> 20);
+        ReadChecker checker = new ReadChecker(oracle, (_, offset) -> offset < 20);
 
         assertThatThrownBy(() -> checker.begin(key, true).accept(answer(2, 21)))
                 .hasMessageContainingAll("P3", "uncommitted");
@@ -159,7 +154,7 @@ class CheckersTest {
 
     @Test
     void onlyAReadThatBeganEarlierOrMayBeStaleCanShowLess() {
-        ReadChecker checker = new ReadChecker(oracle, _ -> 21);
+        ReadChecker checker = new ReadChecker(oracle, (_, offset) -> offset < 21);
         Consumer<ReadAnswer> earlier = checker.begin(key, false);
         checker.begin(key, false).accept(answer(2, 21));
 
