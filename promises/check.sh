@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # check.sh SEED SECONDS [TRAP]   runs a cluster under faults and judges the record; see README.md
 # check.sh SEED SECONDS trials   the same for the second job, through all its trials, or those named as trials=NAME,NAME
+# check.sh SEED SECONDS changes  the same for the third job, through all its changes, or those named as changes=NAME,NAME
 # check.sh judge DIR             judges a kept record again
 # check.sh doctor DIR            spoils a kept record that passed in many ways, and requires the judge to object to each
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
-[ $# -ge 2 ] || { sed -n '2,5s/^# //p' "$0"; exit 2; }
+[ $# -ge 2 ] || { sed -n '2,6s/^# //p' "$0"; exit 2; }
 TIDEWATER=$(readlink -f "${TIDEWATER:-$here/../tidewater}")
 : "${JAVA_HOME:?set JAVA_HOME to a JDK 25}"
 export TIDEWATER JAVA_HOME BROKER_LAUNCHER=$TIDEWATER
@@ -36,10 +37,11 @@ package() {
 case ${3:-} in
   trials*)
     for version in 1 2 3; do package almanac-$version job.Almanac "$here"/src/{job/Entry,almanac/Almanac,almanac/$version/Tally}.java; done
-    gcc -shared -fPIC -O2 -o "$work/shifted-clock.so" "$here/src/shifted-clock.c"
     ;;
+  changes*) package utility job.Utility "$here"/src/{job/Entry,utility/Utility}.java ;;
   *) package ledger job.Ledger "$here/src/job/Ledger.java" ;;
 esac
+[ -f "$work/ledger.jar" ] || gcc -shared -fPIC -O2 -o "$work/shifted-clock.so" "$here/src/shifted-clock.c"
 "$JAVA_HOME/bin/javac" -proc:none -nowarn -cp "$libraries" -d "$work/classes" "$here"/src/job/{Rules,Entry}.java "$here"/src/check/*.java
 echo '<configuration><root level="OFF"/></configuration>' >"$work/quiet.xml"
 java=("$JAVA_HOME/bin/java" -XX:+PerfDisableSharedMem -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow

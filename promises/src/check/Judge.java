@@ -124,6 +124,8 @@ public final class Judge {
         latency();
         if (Files.exists(dir.resolve("entries"))) {
             new TrialJudge(this).judge();
+        } else if (Files.exists(dir.resolve("posts"))) {
+            new ChangeJudge(this).judge();
         }
         return this;
     }
@@ -134,6 +136,7 @@ public final class Judge {
             errors.add("the run did not reach its end");
         }
         notes("trap-missed").forEach(note -> errors.add("the trap missed: " + note[2]));
+        notes("broken").forEach(note -> fail(note[2].split(": ", 2)[0], Tape.clock(parseLong(note[0])) + " " + note[2].split(": ", 2)[1]));
         notes("never-calm").forEach(note -> fail("PR16 PR41", "three minutes " + note[2]));
         notes("kafka-stuck").forEach(note -> fail("PR16 PR18", note[2]));
         notes("idle-worker").forEach(note -> fail("PR54", "an active worker has no ranges: " + note[2]));

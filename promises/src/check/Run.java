@@ -2,11 +2,13 @@ package check;
 
 import static check.Tape.*;
 
+import check.Cluster.Code;
 import check.Cluster.Node;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.*;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 
@@ -27,7 +29,7 @@ public final class Run {
         this.seed = seed;
         random = new Random(job.Rules.mix(seed, 3));
         boolean useS3 = seed % 3 != 0 || trap.equals("journal-lost-in-a-savepoint") || trap.contains("store-outage");
-        cluster = new Cluster(work, useS3, trap.startsWith("trials"), trap.equals("full-disks"));
+        cluster = new Cluster(work, useS3, trap.startsWith("trials") ? Code.ALMANAC : trap.startsWith("changes") ? Code.UTILITY : Code.LEDGER, trap.equals("full-disks"));
         cluster.settings.addAll(List.of("cache-bytes=" + (seed % 2 == 0 ? "4MiB" : "12MiB"), "transfer-bytes-per-second=" + (seed % 2 == 0 ? "8MiB" : "4MiB")));
         if (seed % 4 != 1) {
             cluster.settings.addAll(List.of("snapshot-journal-bytes=" + (seed % 4 == 0 ? "1MiB" : "4MiB"), "snapshot-age=6s", "collection-interval=2s"));
@@ -37,6 +39,10 @@ public final class Run {
         note("setup", "seed " + seed + ", " + (cluster.s3 == null ? "a directory" : "S3") + ", " + cluster.settings + " " + cluster.brokerSettings + " " + trap);
         List<Node> order = new ArrayList<>(cluster.all);
         Collections.shuffle(order, random);
+        if (cluster.code == Code.UTILITY) {
+            // Its inputs must have a history before the job starts.
+            order.removeAll(cluster.nodes());
+        }
         order.forEach(Node::start);
         clients = new Clients(cluster, seed);
         faults = new Faults(clients, seed);
@@ -52,10 +58,11 @@ public final class Run {
         String trap = args.length > 3 ? args[3] : "";
         Run run = new Run(work, Long.parseLong(args[1]), trap);
         try {
-            if (run.cluster.almanac) {
-                new Trials(run).run(trap, Integer.parseInt(args[2]));
-            } else {
-                run.ledger(trap, Integer.parseInt(args[2]));
+            int seconds = Integer.parseInt(args[2]);
+            switch (run.cluster.code) {
+                case LEDGER -> run.ledger(trap, seconds);
+                case ALMANAC -> new Trials(run).run(trap, seconds);
+                case UTILITY -> new Changes(run).run(trap, seconds);
             }
             note("phase", "done");
         } catch (Throwable e) {
@@ -116,7 +123,7 @@ public final class Run {
         for (int attempt = 0; attempt < 50 && clients.order("rescale", "{\"workers\":3}").code() != 200; attempt++) {
             sleep(300);
         }
-        if (!cluster.almanac) {
+        if (cluster.code == Code.LEDGER) {
             spawn("follow", () -> clients.follow(cluster.job));
         }
     }
@@ -140,6 +147,18 @@ public final class Run {
         }
         note("phase", "rescaled");
         clients.steady = false;
+    }
+
+    List<Thread> storm(int seconds) {
+        long end = now() + seconds * 1_000_000L;
+        return IntStream.range(0, 2).mapToObj(i -> new Faults(clients, random.nextLong())).map(dealer -> spawn("dealer", () -> dealer.dealUntil(end))).toList();
+    }
+
+    /** Waits until no result has come for so long, and the consumer has had them all. */
+    void awaitSilence(List<TopicPartition> outputs, int seconds) {
+        long start = now();
+        await(180, () -> now() - Math.max(start, clients.lastResult.get()) > seconds * 1_000_000L
+                && clients.ends(outputs).entrySet().stream().allMatch(it -> clients.positions.getOrDefault(it.getKey().toString(), 0L) >= it.getValue()));
     }
 
     private void storms(int seconds) {

@@ -31,8 +31,7 @@ final class Senders {
     Senders(Clients clients) {
         this.clients = clients;
         random = new Random(clients.seed);
-        // A producer that forgets its brokers in an outage would stop taking events.
-        INPUTS.forEach(topic -> producers.put(topic, Clients.producer(Map.of("metadata.recovery.strategy", "none", "max.block.ms", 300_000))));
+        INPUTS.forEach(topic -> producers.put(topic, Clients.patientProducer()));
     }
 
     Entry entry(long time, String op, long a) {
@@ -104,8 +103,7 @@ final class Senders {
                 for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(200))) {
                     String text = record.topic().startsWith("late") ? Entry.parse(record.value()).text() : record.value();
                     write("results", now(), record.topic(), record.partition(), record.offset(), record.key(), text);
-                    clients.positions.put(record.topic() + "-" + record.partition(), record.offset() + 1);
-                    clients.lastResult.set(now());
+                    clients.onResult(record);
                     if (text.matches("E,\\d+,2,.*")) {
                         lastUpgradedStep.set(now());
                     }

@@ -31,7 +31,6 @@ final class TrialJudge {
     }
 
     void judge() {
-        judge.notes("broken").forEach(note -> judge.fail(note[2].split(": ", 2)[0], Tape.clock(parseLong(note[0])) + " " + note[2].split(": ", 2)[1]));
         load();
         Senders.INPUTS.forEach(this::lateness);
         tallies();

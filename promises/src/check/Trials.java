@@ -6,7 +6,6 @@ import check.Cluster.Node;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.*;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -57,16 +56,14 @@ final class Trials {
         run.awaitAnswers();
         // Nothing more is sent, so only idleness can close the last windows.
         if (alive && run.calm("at the end")) {
-            long start = now();
-            await(180, () -> now() - Math.max(start, clients.lastResult.get()) > 25_000_000
-                    && clients.ends(Senders.outputs()).entrySet().stream().allMatch(it -> clients.positions.getOrDefault(it.getKey().toString(), 0L) >= it.getValue()));
+            run.awaitSilence(Senders.outputs(), 25);
             note("finished", "almanac");
         }
     }
 
     private void begin(String trial, int stormSeconds) throws Exception {
         switch (trial) {
-            case "storm" -> storm(stormSeconds).forEach(Run::join);
+            case "storm" -> run.storm(stormSeconds).forEach(Run::join);
             case "outage" -> outage();
             case "cut-broker" -> cutBroker();
             case "clocks" -> clocks();
@@ -81,20 +78,6 @@ final class Trials {
             case "stop" -> stop();
             default -> throw new IllegalArgumentException("there is no trial " + trial);
         }
-    }
-
-    private List<Thread> storm(int seconds) {
-        long end = now() + seconds * 1_000_000L;
-        return IntStream.range(0, 2).mapToObj(i -> new Faults(clients, run.random.nextLong())).map(dealer -> spawn("dealer", () -> dealer.dealUntil(end))).toList();
-    }
-
-    private static boolean await(int seconds, BooleanSupplier condition) {
-        for (long end = now() + seconds * 1_000_000L; now() < end; sleep(200)) {
-            if (condition.getAsBoolean()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Waits for a new status that is unhealthy, and whose reasons have this pattern. */
@@ -389,7 +372,7 @@ final class Trials {
         sleep(8000);
         first.start();
 
-        List<Thread> storm = storm(40);
+        List<Thread> storm = run.storm(40);
         for (Node node : cluster.nodes().reversed()) {
             if (node.version != 2) {
                 node.version = 2;
@@ -456,6 +439,6 @@ final class Trials {
         clients.status = Clients.JSON.missingNode();
         cluster.nodes().forEach(Node::start);
         run.startJob();
-        storm(15).forEach(Run::join);
+        run.storm(15).forEach(Run::join);
     }
 }

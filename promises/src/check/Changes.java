@@ -1,0 +1,168 @@
+package check;
+
+import static check.Tape.*;
+
+import check.Cluster.Node;
+import java.util.*;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** Runs the utility job under load and faults through the changes of a long life. {@link ChangeJudge} judges them all by the same rules. */
+final class Changes {
+    private static final List<String> ALL = List.of("storm", "growth", "graph", "growth", "trims");
+
+    private final Run run;
+    private final Cluster cluster;
+    private final Clients clients;
+    private final Customers customers;
+
+    Changes(Run run) {
+        this.run = run;
+        cluster = run.cluster;
+        clients = run.clients;
+        customers = new Customers(clients);
+    }
+
+    /** Takes "changes" or "changes=NAME,NAME". */
+    void run(String choice, int stormSeconds) throws Exception {
+        Thread load = takeOverFromAGroup();
+        boolean alive = run.calm("at the start");
+        for (String change : choice.contains("=") ? List.of(choice.split("=")[1].split(",")) : ALL) {
+            if (alive) {
+                note("phase", change);
+                switch (change) {
+                    case "storm" -> run.storm(stormSeconds).forEach(Run::join);
+                    case "growth" -> grow(stormSeconds / 2);
+                    case "graph" -> changeGraph();
+                    case "trims" -> trim();
+                    default -> throw new IllegalArgumentException("there is no change " + change);
+                }
+                alive = run.calm("after the change " + change);
+            }
+        }
+        note("phase", "end");
+        customers.sending = false;
+        Run.join(load);
+        run.awaitAnswers();
+        customers.closeTime();
+        run.awaitAnswers();
+        if (alive && run.calm("at the end")) {
+            run.awaitSilence(Customers.outputs(), 12);
+            note("finished", "utility");
+            clients.admin.listConsumerGroupOffsets("tidewater.main").partitionsToOffsetAndMetadata().get()
+                    .forEach((partition, committed) -> write("group", partition.topic(), partition.partition(), committed.offset()));
+        }
+    }
+
+    /** Returns the thread that sends. It begins before the job does, so that neither the earliest nor the latest offsets are right. */
+    private Thread takeOverFromAGroup() throws Exception {
+        run.faults.awaitKafka(240);
+        Map<String, String> settings = Map.of("min.insync.replicas", "2", "message.timestamp.after.max.ms", "120000");
+        for (String topic : List.of("usage", "calls", "plans", "audited")) {
+            create(new NewTopic(topic, Clients.PARTITIONS, (short) 3).configs(settings));
+        }
+        create(new NewTopic("tariffs", 1, (short) 3).configs(Map.of("min.insync.replicas", "2", "cleanup.policy", "compact")));
+        customers.sendHistory();
+        run.awaitAnswers();
+        Map<TopicPartition, OffsetAndMetadata> read = new HashMap<>();
+        clients.ends(Clients.partitions("usage")).forEach((partition, end) -> read.put(partition, new OffsetAndMetadata(end)));
+        insist(() -> clients.admin.alterConsumerGroupOffsets("old", read).all().get());
+        cluster.controllerOptions.addAll(List.of("--start", "usage=group:old"));
+        Thread load = spawn("load", customers::load);
+        cluster.nodes().forEach(Node::start);
+        spawn("watch", clients::watch);
+        run.startJob();
+        spawn("follow", customers::follow);
+        return load;
+    }
+
+    private void create(NewTopic topic) {
+        insist(() -> {
+            if (!clients.admin.listTopics().names().get().contains(topic.name())) {
+                clients.admin.createTopics(List.of(topic)).all().get();
+            }
+        });
+    }
+
+    private static void insist(Task request) {
+        for (long end = now() + 120_000_000; true; sleep(500)) {
+            try {
+                request.run();
+                return;
+            } catch (Exception e) {
+                if (now() > end) {
+                    throw new IllegalStateException(e);
+                }
+            }
+        }
+    }
+
+    /** From 6 partitions to 9, and then to 18, in a move and a storm. If the job asks whether it has missed a number, the answer is no. */
+    private void grow(int stormSeconds) {
+        int count = customers.partitions == Clients.PARTITIONS ? 9 : 2 * customers.partitions;
+        run.faults.move();
+        Customers.GROWING.forEach(topic -> insist(() -> {
+            if (clients.admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions().size() < count) {
+                clients.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count))).all().get();
+            }
+        }));
+        note("grown", count);
+        customers.partitions = count;
+        List<Thread> storm = run.storm(stormSeconds);
+        spawn("operator", () -> {
+            for (; customers.partitions == count; sleep(2000)) {
+                if (clients.status.path("coded_problems").toString().contains("input-grew")) {
+                    Customers.GROWING.forEach(stage -> clients.order("follow-input", "{\"stage\":\"" + stage + "\",\"confirm\":true}"));
+                }
+            }
+        });
+        storm.forEach(Run::join);
+    }
+
+    /** As docs/changing-the-graph.md says for other machines. One old worker is killed at about the moment of the change. */
+    private void changeGraph() {
+        await(60, () -> clients.order("rescale", "{\"workers\":3}").code() == 200);
+        run.calm("before the graph changes");
+        List<Node> old = new ArrayList<>(run.faults.active());
+        Node victim = run.faults.any(old);
+        old.add(run.faults.leader());
+        cluster.version = 2;
+        cluster.nodes().stream().filter(node -> !old.contains(node)).forEach(Changes::restartOnTheNewGraph);
+        await(60, () -> clients.status.path("spares").size() >= 2 || customers.lastAudit > 0);
+        sleep(run.random.nextInt(1500));
+        run.faults.blow(victim, run.faults.any(List.of("kill-empty", "kill", "pause-long")), "trap");
+        if (!await(180, () -> customers.lastAudit > 0)) {
+            note("broken", "PR92: three minutes after the new nodes started, the new stage has had no result: " + clients.status.path("health"));
+        }
+        old.forEach(Changes::restartOnTheNewGraph);
+    }
+
+    private static void restartOnTheNewGraph(Node node) {
+        node.kill();
+        node.version = 2;
+        node.start();
+    }
+
+    /** Two hours pass for every node while the job is down, with records unread between its stages. Once those topics are trimmed, all disks are lost. */
+    private void trim() throws Exception {
+        note("fault", "kill every worker and controller, for two hours (trap)");
+        cluster.nodes().forEach(Node::kill);
+        cluster.all.forEach(node -> node.shiftClock(2 * 3600));
+        cluster.nodes().forEach(Node::start);
+        List<TopicPartition> between = clients.admin.listTopics().names().get().stream()
+                .filter(topic -> topic.startsWith("tidewater.main.to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
+        try (var consumer = Clients.consumer()) {
+            // The leader looks every five minutes, and its clock can skip those.
+            boolean trimmed = IntStream.range(0, 8).anyMatch(attempt -> {
+                run.calm("two hours later");
+                run.faults.leader().holdBackMonotonicClock(-300);
+                return await(15, () -> !consumer.beginningOffsets(between).containsValue(0L));
+            });
+            note(trimmed ? "trimmed" : "broken", "PR94: the topics between stages begin at " + consumer.beginningOffsets(between).values());
+        }
+        run.disaster();
+    }
+}
