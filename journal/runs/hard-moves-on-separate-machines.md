@@ -72,3 +72,7 @@ The same build on new machines. **All 38,997,614 answers were right**, with 20,0
 
 Over the three runs of this build, a grow added 255, 308 and 101 ms to the steady p99. That keeps the promise of 500 and misses the aim of 100.
 The relay shows that much of it was the brokers', so quieter hosts are needed to judge the aim. The 1,407 with no rescale was ours, and is not explained.
+
+## Sixth run
+**The question.** Since the fifth run, bills and the cache have been rebuilt, and one machine says that the hard cases add a few hundred ms. A tenth of the fleet said seconds.
+What do a two-core worker's processor and disk do in those seconds, with 12 GiB on 8 GiB of memory? One fleet with a profiler on each worker answers that.
