@@ -35,6 +35,12 @@ public sealed interface Cue {
     /** Live traffic stops for good, and each shard goes on to its last checks. */
     record End() implements Cue {}
 
-    /** The one cue that the other shards give: this one's history is in. */
-    record Ready(int shard) implements Cue {}
+    /** The one cue that the other shards give: this one has come so far. */
+    record Ready(int shard, Milestone milestone) implements Cue {}
+
+    enum Milestone {
+        /** The shard could send its history. All begin together, or the job would see a load that is uneven. */
+        CONNECTED,
+        HISTORY_IS_IN
+    }
 }

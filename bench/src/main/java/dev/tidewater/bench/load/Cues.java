@@ -23,7 +23,7 @@ final class Cues {
     private final KafkaProducer<byte[], byte[]> producer;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final Consumer<Cue> listener;
-    private final Set<Integer> readyShards = ConcurrentHashMap.newKeySet();
+    private final Set<Cue.Ready> ready = ConcurrentHashMap.newKeySet();
 
     /** The listener hears every cue, in order, on the thread that calls {@link #step}. */
     Cues(Kafka kafka, Brokers brokers, Consumer<Cue> listener) throws InterruptedException {
@@ -37,15 +37,15 @@ final class Cues {
         Kafka.await(producer.send(new ProducerRecord<>(TOPIC, encode(cue))));
     }
 
-    int readyShards() {
-        return readyShards.size();
+    int shardsAt(Cue.Milestone milestone) {
+        return (int) ready.stream().filter(shard -> shard.milestone() == milestone).count();
     }
 
     void step() {
         for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
             Cue cue = decode(record.value());
-            if (cue instanceof Cue.Ready(int shard)) {
-                readyShards.add(shard);
+            if (cue instanceof Cue.Ready shard) {
+                ready.add(shard);
             }
             listener.accept(cue);
         }

@@ -124,8 +124,8 @@ public final class Load implements Workload {
     }
 
     @Override
-    public int unreadyShards() {
-        return cues.map(heard -> spec.shard().count() - heard.readyShards()).orElse(0);
+    public int shardsBefore(Cue.Milestone milestone) {
+        return cues.map(heard -> spec.shard().count() - heard.shardsAt(milestone)).orElse(0);
     }
 
     @Override

@@ -49,8 +49,8 @@ public interface Workload {
     /** Acts on a cue, and passes it on to any other shards. */
     void give(Cue cue) throws InterruptedException;
 
-    /** How many shards have yet to say that they are {@link Cue.Ready}. */
-    default int unreadyShards() {
+    /** How many shards have yet to say that they have come so far. */
+    default int shardsBefore(Cue.Milestone milestone) {
         return 0;
     }
 

@@ -8,6 +8,9 @@ import dev.tidewater.bench.load.Traffic;
 import dev.tidewater.bench.report.BesideControl;
 import dev.tidewater.bench.report.Stretch;
 import dev.tidewater.bench.report.Stretch.Kind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -96,6 +99,13 @@ class Moves extends Scenario {
             description = "Case bills: bills for each 1,000 live events.")
     double bills;
 
+    @Option(
+            names = "--until-file",
+            paramLabel = "FILE",
+            description = "Once this file exists, skip the steps that are left and go on to the last checks.")
+    @Nullable
+    Path untilFile;
+
     private int size;
 
     @Override
@@ -155,6 +165,10 @@ class Moves extends Scenario {
         for (int round = 0; round < rounds; round++) {
             for (Case traffic : cases) {
                 for (Step step : steps) {
+                    if (untilFile != null && Files.exists(untilFile)) {
+                        run.note("caveat: the run was ended early, since " + untilFile + " exists");
+                        return;
+                    }
                     prepare(run, step);
                     measure(run, traffic, step);
                 }

@@ -126,6 +126,12 @@ final class Options {
     @Option(names = "--tail", defaultValue = "10s", description = "How long a rescale is watched after it ends.")
     Duration tail;
 
+    @Option(
+            names = "--longest-move",
+            defaultValue = "60m",
+            description = "Go on, with a caveat, when state still moves this long after a rescale or a failure.")
+    Duration longestMove;
+
     @Option(names = "--control", defaultValue = "30s", description = "The stretch with no rescale, at the end.")
     Duration control;
 

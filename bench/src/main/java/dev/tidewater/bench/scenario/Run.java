@@ -108,17 +108,23 @@ final class Run {
                     () -> progress().bytesLeft());
         }
         if (!imported || options.agedDays > 0) {
+            load.give(new Cue.Ready(options.shard.index(), Cue.Milestone.CONNECTED));
+            awaitShards("the other shards to connect", Cue.Milestone.CONNECTED);
             long profiles = load.sendHistory();
             display.expectHistory(profiles);
             announce(narrator.history(profiles));
             observer.await("the history's results", load::idle, () -> load.eventsDone() + load.answered());
         }
-        load.give(new Cue.Ready(options.shard.index()));
+        load.give(new Cue.Ready(options.shard.index(), Cue.Milestone.HISTORY_IS_IN));
+    }
+
+    private void awaitShards(String what, Cue.Milestone milestone) throws InterruptedException {
+        observer.await(what, () -> load.shardsBefore(milestone) == 0, () -> load.shardsBefore(milestone));
     }
 
     /** Waits until every shard's history is in, and the spares are warm. */
     void lead() throws InterruptedException {
-        observer.await("the other shards' histories", () -> load.unreadyShards() == 0, load::unreadyShards);
+        awaitShards("the other shards' histories", Cue.Milestone.HISTORY_IS_IN);
         awaitWarmSpares();
         load.give(new Cue.StartClock(nextMicros()));
     }
@@ -207,8 +213,7 @@ final class Run {
     /** Rescales outside any stretch, and waits until that is done. */
     void resizeQuietly(int workers) throws InterruptedException {
         engine.rescale(workers);
-        observer.await(
-                "the move to end", () -> progress().finished(), () -> progress().bytesLeft());
+        awaitLanding();
         nextSecond = soon();
     }
 
@@ -232,8 +237,7 @@ final class Run {
         disturbance.take();
         observer.await("the workers to carry their shares", () -> progress().carrying(), () -> 0);
         double secondsToCarry = (WallClock.micros() - Math.max(startMicros, lastOrderMicros)) / 1e6;
-        observer.await(
-                "the move to end", () -> progress().finished(), () -> progress().bytesLeft());
+        awaitLanding();
         double secondsToFinish = (WallClock.micros() - startMicros) / 1e6;
         announce(narrator.landed(secondsToCarry, secondsToFinish));
         long until =
@@ -328,6 +332,20 @@ final class Run {
             if (!cores.get().pin(engine.workerProcesses(), others)) {
                 note("caveat: there are too few cores for each worker to have one to itself");
             }
+        }
+    }
+
+    /** In a large fleet some machine may always be failing over, so the wait has a bound of its own. */
+    private void awaitLanding() throws InterruptedException {
+        long lastSecond = WallClock.second() + options.longestMove.toSeconds();
+        observer.await(
+                "the move to end",
+                () -> progress().finished() || WallClock.second() > lastSecond,
+                () -> progress().bytesLeft());
+        if (!progress().finished()) {
+            note(format(
+                    "caveat: a move had %,d bytes left after %d s, and the run went on",
+                    progress().bytesLeft(), options.longestMove.toSeconds()));
         }
     }
 
