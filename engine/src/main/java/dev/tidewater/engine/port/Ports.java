@@ -18,6 +18,14 @@ public record Ports(
         this(loop, log, network, tasks, disk, store, random, rare -> {});
     }
 
+    public Ports withLog(Log other) {
+        return new Ports(loop, other, network, tasks, disk, store, random, witness);
+    }
+
+    public Ports withNetwork(Network other) {
+        return new Ports(loop, log, other, tasks, disk, store, random, witness);
+    }
+
     public Ports withDisk(Disk other) {
         return new Ports(loop, log, network, tasks, other, store, random, witness);
     }

@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -12,7 +11,6 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
-import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -61,23 +59,13 @@ class BlockedFailoverTest extends StagedJob {
 
     @SuppressWarnings("unchecked")
     private Ports refusingOutputs(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (!refusing || !method.getName().equals("publish")) {
-                        return method.invoke(ports.log(), arguments);
-                    }
-                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                    ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.REFUSED, "not authorized")));
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (!refusing || !method.getName().equals("publish")) {
+                return method.invoke(ports.log(), arguments);
+            }
+            Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+            ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.REFUSED, "not authorized")));
+            return null;
+        });
     }
 }

@@ -26,7 +26,6 @@ import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
 import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,23 +128,13 @@ class CollectionRacesTest {
     }
 
     private static Ports readingSlowly(Ports ports, int seconds) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (!method.getName().startsWith("read")) {
-                        return call(ports.log(), method, arguments);
-                    }
-                    ports.loop().schedule(Duration.ofSeconds(seconds), () -> call(ports.log(), method, arguments));
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (!method.getName().startsWith("read")) {
+                return call(ports.log(), method, arguments);
+            }
+            ports.loop().schedule(Duration.ofSeconds(seconds), () -> call(ports.log(), method, arguments));
+            return null;
+        });
     }
 
     private static Object call(Log log, Method method, Object[] arguments) {

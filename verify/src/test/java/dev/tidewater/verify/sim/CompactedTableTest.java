@@ -11,7 +11,6 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.port.Gaps;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -20,7 +19,6 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,31 +227,20 @@ class CompactedTableTest {
 
         @SuppressWarnings("unchecked")
         private Ports slowed(Ports ports) {
-            Log log = (Log) Proxy.newProxyInstance(
-                    Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                        if (readsOnlyTheFirst
-                                && method.getName().equals("readOn")
-                                && ((Partition) arguments[0]).topic().equals(TARIFFS)) {
-                            long offset = (long) arguments[1];
-                            Consumer<Result<Records>> then = (Consumer<Result<Records>>) arguments[4];
-                            Records.Flaw rest = new Records.Flaw(Records.Flaw.Kind.REMOVED, 1, 2);
-                            arguments[4] = (Consumer<Result<Records>>) read -> then.accept(Gaps.stopAtObjection(
-                                    offset,
-                                    read.map(records ->
-                                            records.endOffset() > 1 ? records.withFlaws(List.of(rest)) : records),
-                                    _ -> Optional.of(Result.failed(Result.Fault.UNAVAILABLE, "timed out"))));
-                        }
-                        return method.invoke(ports.log(), arguments);
-                    });
-            return new Ports(
-                    ports.loop(),
-                    log,
-                    ports.network(),
-                    ports.tasks(),
-                    ports.disk(),
-                    ports.store(),
-                    ports.random(),
-                    ports.witness());
+            return LogTap.through(ports, (_, method, arguments) -> {
+                if (readsOnlyTheFirst
+                        && method.getName().equals("readOn")
+                        && ((Partition) arguments[0]).topic().equals(TARIFFS)) {
+                    long offset = (long) arguments[1];
+                    Consumer<Result<Records>> then = (Consumer<Result<Records>>) arguments[4];
+                    Records.Flaw rest = new Records.Flaw(Records.Flaw.Kind.REMOVED, 1, 2);
+                    arguments[4] = (Consumer<Result<Records>>) read -> then.accept(Gaps.stopAtObjection(
+                            offset,
+                            read.map(records -> records.endOffset() > 1 ? records.withFlaws(List.of(rest)) : records),
+                            _ -> Optional.of(Result.failed(Result.Fault.UNAVAILABLE, "timed out"))));
+                }
+                return method.invoke(ports.log(), arguments);
+            });
         }
     }
 

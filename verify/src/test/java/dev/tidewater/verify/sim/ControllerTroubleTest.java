@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -11,7 +10,6 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -77,26 +75,15 @@ class ControllerTroubleTest extends StagedJob {
 
     @SuppressWarnings("unchecked")
     private Ports refusing(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (arguments == null || !refused.test(method.getName(), arguments[0])) {
-                        return method.invoke(ports.log(), arguments);
-                    }
-                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                    ports.loop()
-                            .schedule(
-                                    Timeline.MILLIS,
-                                    () -> then.accept(Result.failed(Result.Fault.REFUSED, "not authorized")));
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (arguments == null || !refused.test(method.getName(), arguments[0])) {
+                return method.invoke(ports.log(), arguments);
+            }
+            Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+            ports.loop()
+                    .schedule(
+                            Timeline.MILLIS, () -> then.accept(Result.failed(Result.Fault.REFUSED, "not authorized")));
+            return null;
+        });
     }
 }

@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.controller.log.ControlRecord;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -11,7 +10,6 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -126,30 +124,19 @@ class CutOffLeaderTest extends StagedCounts {
 
     @SuppressWarnings("unchecked")
     private Ports cuttable(Machine machine, Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    boolean toTopic = cutting
-                            && arguments != null
-                            && arguments[0] instanceof Partition partition
-                            && partition.topic().equals(cutTopic);
-                    if (!toTopic || !cutOff.contains(machine)) {
-                        return method.invoke(ports.log(), arguments);
-                    }
-                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                    ports.loop()
-                            .schedule(
-                                    Timeline.SECONDS,
-                                    () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            boolean toTopic = cutting
+                    && arguments != null
+                    && arguments[0] instanceof Partition partition
+                    && partition.topic().equals(cutTopic);
+            if (!toTopic || !cutOff.contains(machine)) {
+                return method.invoke(ports.log(), arguments);
+            }
+            Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+            ports.loop()
+                    .schedule(
+                            Timeline.SECONDS, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            return null;
+        });
     }
 }

@@ -13,10 +13,8 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Remedy;
@@ -30,7 +28,6 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Trace;
-import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -250,23 +247,13 @@ class GrownTableTest {
 
         private void beforeEachReadOfRows(Consumer<Long> action) {
             cluster.tap((_, ports) -> {
-                Log log = (Log) Proxy.newProxyInstance(
-                        Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                            if (method.getName().equals("readOn")
-                                    && ((Partition) arguments[0]).topic().equals(ROWS)) {
-                                action.accept((long) arguments[1]);
-                            }
-                            return method.invoke(ports.log(), arguments);
-                        });
-                return new Ports(
-                        ports.loop(),
-                        log,
-                        ports.network(),
-                        ports.tasks(),
-                        ports.disk(),
-                        ports.store(),
-                        ports.random(),
-                        ports.witness());
+                return LogTap.through(ports, (_, method, arguments) -> {
+                    if (method.getName().equals("readOn")
+                            && ((Partition) arguments[0]).topic().equals(ROWS)) {
+                        action.accept((long) arguments[1]);
+                    }
+                    return method.invoke(ports.log(), arguments);
+                });
             });
         }
     }

@@ -16,7 +16,6 @@ import dev.tidewater.verify.sim.ports.SimLog;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -146,38 +145,28 @@ class LateCopyNotesTest extends StagedCounts {
     /** Each partition's next request times out, and stays in its socket. */
     @SuppressWarnings("unchecked")
     private Ports timingOut(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (!timesOutOnce
-                            || !method.getName().equals("publish")
-                            || !timedOut.add(((Partition) arguments[0]).index())) {
-                        return method.invoke(ports.log(), arguments);
-                    }
-                    Partition partition = (Partition) arguments[0];
-                    held.add(new Held(
-                            partition,
-                            () -> new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
-                                    .publish(
-                                            partition,
-                                            (long) arguments[1],
-                                            (int) arguments[2],
-                                            (int) arguments[3],
-                                            (byte[]) arguments[4],
-                                            (Log.Compression) arguments[5],
-                                            (long) arguments[6],
-                                            _ -> {})));
-                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                    ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (!timesOutOnce
+                    || !method.getName().equals("publish")
+                    || !timedOut.add(((Partition) arguments[0]).index())) {
+                return method.invoke(ports.log(), arguments);
+            }
+            Partition partition = (Partition) arguments[0];
+            held.add(new Held(
+                    partition,
+                    () -> new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
+                            .publish(
+                                    partition,
+                                    (long) arguments[1],
+                                    (int) arguments[2],
+                                    (int) arguments[3],
+                                    (byte[]) arguments[4],
+                                    (Log.Compression) arguments[5],
+                                    (long) arguments[6],
+                                    _ -> {})));
+            Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+            ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            return null;
+        });
     }
 }

@@ -859,15 +859,7 @@ class LostTailsTest extends StagedCounts {
                     }
                     return method.invoke(ports.network(), arguments);
                 });
-        return new Ports(
-                ports.loop(),
-                log,
-                twoLanes,
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return ports.withLog(log).withNetwork(twoLanes);
     }
 
     private Runnable loseACommitWhileTheOutputIsOffline() {

@@ -17,14 +17,6 @@ final class NetworkTap {
                             && !passes.test(Message.FORMAT.decode((byte[]) arguments[2]));
                     return isLost ? null : method.invoke(ports.network(), arguments);
                 });
-        return new Ports(
-                ports.loop(),
-                ports.log(),
-                network,
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return ports.withNetwork(network);
     }
 }

@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -10,7 +9,6 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -290,33 +288,22 @@ class OutputOutagesTest extends StagedCounts {
     /** As with {@code request.timeout.ms=30000}, and a broker whose disk hangs. */
     @SuppressWarnings("unchecked")
     private Ports hanging(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (unguarded && method.getName().equals("guardOutput")) {
-                        ((Consumer<Result<?>>) arguments[2])
-                                .accept(Result.ok(Optional.of(arguments[0] + " is unguarded")));
-                        return null;
-                    }
-                    boolean hangs = (publishingHangs && method.getName().equals("publish"))
-                            || (searchesHang && method.getName().equals("traceProducer"));
-                    if (!hangs) {
-                        return method.invoke(ports.log(), arguments);
-                    }
-                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                    ports.loop()
-                            .schedule(
-                                    30 * Timeline.SECONDS,
-                                    () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (unguarded && method.getName().equals("guardOutput")) {
+                ((Consumer<Result<?>>) arguments[2]).accept(Result.ok(Optional.of(arguments[0] + " is unguarded")));
+                return null;
+            }
+            boolean hangs = (publishingHangs && method.getName().equals("publish"))
+                    || (searchesHang && method.getName().equals("traceProducer"));
+            if (!hangs) {
+                return method.invoke(ports.log(), arguments);
+            }
+            Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+            ports.loop()
+                    .schedule(
+                            30 * Timeline.SECONDS,
+                            () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            return null;
+        });
     }
 }

@@ -85,15 +85,7 @@ class PromptTrimsTest extends StagedCounts {
             return method.invoke(ports.log(), arguments);
         };
         Log log = (Log) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Log.class}, handler);
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return ports.withLog(log);
     }
 
     private static Job twoStages() {

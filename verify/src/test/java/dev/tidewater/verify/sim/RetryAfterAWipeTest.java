@@ -2,11 +2,9 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.verify.sim.ports.SimPartition;
-import java.lang.reflect.Proxy;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,27 +60,17 @@ class RetryAfterAWipeTest extends StagedCounts {
 
     @SuppressWarnings("unchecked")
     private Ports losingAnAnswer(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (insteadOfTheAnswer.isPresent() && method.getName().equals("publish")) {
-                        Consumer<SimPartition> meanwhile = insteadOfTheAnswer.get();
-                        insteadOfTheAnswer = Optional.empty();
-                        Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                        arguments[arguments.length - 1] = (Consumer<Result<?>>) _ -> {
-                            meanwhile.accept(only(COUNTS.topic()));
-                            then.accept(Result.failed(Result.Fault.UNAVAILABLE, "disconnected"));
-                        };
-                    }
-                    return method.invoke(ports.log(), arguments);
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (insteadOfTheAnswer.isPresent() && method.getName().equals("publish")) {
+                Consumer<SimPartition> meanwhile = insteadOfTheAnswer.get();
+                insteadOfTheAnswer = Optional.empty();
+                Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                arguments[arguments.length - 1] = (Consumer<Result<?>>) _ -> {
+                    meanwhile.accept(only(COUNTS.topic()));
+                    then.accept(Result.failed(Result.Fault.UNAVAILABLE, "disconnected"));
+                };
+            }
+            return method.invoke(ports.log(), arguments);
+        });
     }
 }

@@ -10,7 +10,6 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.verify.sim.ports.SimLog;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.world.Timeline;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -62,27 +61,17 @@ class ReturningLeaderTest extends StagedCounts {
 
     @SuppressWarnings("unchecked")
     private Ports cut(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    String name = method.getName();
-                    if (losesWrites && name.equals("publish")) {
-                        held.add(() -> deliver(arguments));
-                    } else if (!losesSearches || !name.equals("traceProducer")) {
-                        return method.invoke(ports.log(), arguments);
-                    }
-                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                    ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            String name = method.getName();
+            if (losesWrites && name.equals("publish")) {
+                held.add(() -> deliver(arguments));
+            } else if (!losesSearches || !name.equals("traceProducer")) {
+                return method.invoke(ports.log(), arguments);
+            }
+            Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+            ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            return null;
+        });
     }
 
     private void deliver(Object[] arguments) {

@@ -8,7 +8,6 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.controller.savepoints.Origin;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -20,7 +19,6 @@ import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -193,29 +191,17 @@ class TableLoadTest extends StagedCounts {
     /** Reads of the table fail, while questions about its end are answered. */
     @SuppressWarnings("unchecked") // The last argument of a read is its callback.
     private Ports withholdingRows(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (withholdRows
-                            && method.getName().startsWith("read")
-                            && arguments[0] instanceof Partition partition
-                            && partition.topic().equals(ROWS)) {
-                        var then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                        ports.loop()
-                                .schedule(
-                                        SECONDS, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "not now")));
-                        return null;
-                    }
-                    return method.invoke(ports.log(), arguments);
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (withholdRows
+                    && method.getName().startsWith("read")
+                    && arguments[0] instanceof Partition partition
+                    && partition.topic().equals(ROWS)) {
+                var then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                ports.loop().schedule(SECONDS, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "not now")));
+                return null;
+            }
+            return method.invoke(ports.log(), arguments);
+        });
     }
 
     private void writeRowsFor(int hundredthsOfASecond) {

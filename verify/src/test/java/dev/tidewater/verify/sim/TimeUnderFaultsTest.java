@@ -39,7 +39,6 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -946,27 +945,15 @@ class TimeUnderFaultsTest {
     }
 
     private Ports withSkewedBrokers(Ports ports, Machine machine) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(),
-                new Class<?>[] {Log.class},
-                (_, method, arguments) -> switch (method.getName()) {
-                    case "nowMillis" -> ports.log().nowMillis() + brokersSkewMillis;
-                    case "roughnessMillis" -> (long) method.invoke(ports.log()) + roughnessMillis;
-                    case "readOn" -> {
-                        readWhenAllowed(ports, machine, arguments);
-                        yield null;
-                    }
-                    default -> method.invoke(ports.log(), arguments);
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> switch (method.getName()) {
+            case "nowMillis" -> ports.log().nowMillis() + brokersSkewMillis;
+            case "roughnessMillis" -> (long) method.invoke(ports.log()) + roughnessMillis;
+            case "readOn" -> {
+                readWhenAllowed(ports, machine, arguments);
+                yield null;
+            }
+            default -> method.invoke(ports.log(), arguments);
+        });
     }
 
     @SuppressWarnings("unchecked")

@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Command;
@@ -11,7 +10,6 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.Trace;
-import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -98,20 +96,10 @@ class UnfinishedFenceTest extends StagedJob {
     }
 
     private Ports losingFences(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    boolean isFence = method.getName().equals("append")
-                            && ((Partition) arguments[0]).topic().equals(Cluster.TOPICS.journal());
-                    return isFence && losingFences ? null : method.invoke(ports.log(), arguments);
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            boolean isFence = method.getName().equals("append")
+                    && ((Partition) arguments[0]).topic().equals(Cluster.TOPICS.journal());
+            return isFence && losingFences ? null : method.invoke(ports.log(), arguments);
+        });
     }
 }

@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -11,7 +10,6 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Ledger;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -73,30 +71,20 @@ class UnreachableInputTest extends StagedJob {
 
     @SuppressWarnings("unchecked")
     private Ports tapped(Machine machine, Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (arguments != null
-                            && arguments[0] instanceof Partition partition
-                            && partition.topic().equals(Ledger.INPUT)
-                            && !cutOff.isEmpty()
-                            && cutOff.equals(machine.workerId())) {
-                        Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                        ports.loop()
-                                .schedule(
-                                        Duration.ofSeconds(1),
-                                        () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "no route")));
-                        return null;
-                    }
-                    return method.invoke(ports.log(), arguments);
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (arguments != null
+                    && arguments[0] instanceof Partition partition
+                    && partition.topic().equals(Ledger.INPUT)
+                    && !cutOff.isEmpty()
+                    && cutOff.equals(machine.workerId())) {
+                Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                ports.loop()
+                        .schedule(
+                                Duration.ofSeconds(1),
+                                () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "no route")));
+                return null;
+            }
+            return method.invoke(ports.log(), arguments);
+        });
     }
 }

@@ -203,15 +203,7 @@ class UnsavedSpansTest {
                         throw e.getCause();
                     }
                 });
-        return new Ports(
-                ports.loop(),
-                ports.log(),
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                store,
-                ports.random(),
-                ports.witness());
+        return ports.withStore(store);
     }
 
     private void runSeconds(int seconds) {

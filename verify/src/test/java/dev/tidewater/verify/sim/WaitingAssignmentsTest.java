@@ -72,14 +72,6 @@ class WaitingAssignmentsTest extends StagedJob {
                     }
                     return method.invoke(ports.network(), arguments);
                 });
-        return new Ports(
-                ports.loop(),
-                ports.log(),
-                network,
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return ports.withNetwork(network);
     }
 }

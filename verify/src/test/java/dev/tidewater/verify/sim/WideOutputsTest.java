@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Command;
@@ -12,7 +11,6 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
-import java.lang.reflect.Proxy;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -121,20 +119,10 @@ class WideOutputsTest extends StagedCounts {
     }
 
     private Ports countingSearches(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    searches += method.getName().equals("traceProducer") ? 1 : 0;
-                    return method.invoke(ports.log(), arguments);
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            searches += method.getName().equals("traceProducer") ? 1 : 0;
+            return method.invoke(ports.log(), arguments);
+        });
     }
 
     private void startFleet() {

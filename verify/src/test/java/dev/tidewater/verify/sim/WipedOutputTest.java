@@ -11,7 +11,6 @@ import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.ports.SimLog;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.world.Timeline;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -152,41 +151,30 @@ class WipedOutputTest extends StagedCounts {
     /** Another client delivers the held request, as a socket does whatever becomes of its process. */
     @SuppressWarnings("unchecked")
     private Ports holding(Ports ports) {
-        Log log = (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    questions += method.getName().equals("findStampLimit") ? 1 : 0;
-                    if (method.getName().equals("unseenRestarts")) {
-                        return unseenRestarts;
-                    }
-                    if (!holdsNext || !method.getName().equals("publish")) {
-                        return method.invoke(ports.log(), arguments);
-                    }
-                    holdsNext = false;
-                    held.add(() -> new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
-                            .publish(
-                                    (Partition) arguments[0],
-                                    (long) arguments[1],
-                                    (int) arguments[2],
-                                    (int) arguments[3],
-                                    (byte[]) arguments[4],
-                                    (Log.Compression) arguments[5],
-                                    (long) arguments[6],
-                                    _ -> {}));
-                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-                    if (failsHeld) {
-                        ports.loop()
-                                .schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
-                    }
-                    return null;
-                });
-        return new Ports(
-                ports.loop(),
-                log,
-                ports.network(),
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return LogTap.through(ports, (_, method, arguments) -> {
+            questions += method.getName().equals("findStampLimit") ? 1 : 0;
+            if (method.getName().equals("unseenRestarts")) {
+                return unseenRestarts;
+            }
+            if (!holdsNext || !method.getName().equals("publish")) {
+                return method.invoke(ports.log(), arguments);
+            }
+            holdsNext = false;
+            held.add(() -> new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
+                    .publish(
+                            (Partition) arguments[0],
+                            (long) arguments[1],
+                            (int) arguments[2],
+                            (int) arguments[3],
+                            (byte[]) arguments[4],
+                            (Log.Compression) arguments[5],
+                            (long) arguments[6],
+                            _ -> {}));
+            Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+            if (failsHeld) {
+                ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            }
+            return null;
+        });
     }
 }

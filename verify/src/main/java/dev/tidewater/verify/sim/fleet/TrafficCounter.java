@@ -52,15 +52,7 @@ final class TrafficCounter {
                 count.messageBytes += message.length;
             }
         });
-        return new Ports(
-                ports.loop(),
-                log,
-                network,
-                ports.tasks(),
-                ports.disk(),
-                ports.store(),
-                ports.random(),
-                ports.witness());
+        return ports.withLog(log).withNetwork(network);
     }
 
     /** Returns the counts, and starts them again. */
