@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.Feature;
@@ -139,7 +140,7 @@ final class HeartbeatBuilder {
                 committer.recoveryPoint(),
                 released,
                 ranges.stream()
-                        .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
+                        .flatMap(range -> range.status().map(status -> status.waitingFor(waitOf(range, status.waitsFor()))).stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities
@@ -191,11 +192,10 @@ final class HeartbeatBuilder {
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
-    private RangeStatus withWait(RangeTask range, RangeStatus status) {
-        return status.waitingFor(status.waitsFor()
-                .map(own -> workshop.committer()
+    Optional<Wait> waitOf(RangeTask range, Optional<Wait> next) {
+return next.map(own -> workshop.committer()
                         .waitsFor(range.epoch())
                         .or(() -> snapshots.waitOf(range))
-                        .orElse(cuts.waitOf(range).orElse(own))));
+                        .orElse(cuts.waitOf(range).orElse(own)));
     }
 }

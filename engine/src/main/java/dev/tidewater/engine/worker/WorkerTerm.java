@@ -95,6 +95,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final HeartbeatBuilder reports;
+private final LongWaitLog longWaits;
     private final Parts parts = new Parts();
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
@@ -209,6 +210,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
                 workshop, ranges.values(), snapshots, cuts, idleness, guard, scrubber, worker, parts::problems);
+this.longWaits = new LongWaitLog(workshop, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
@@ -493,7 +495,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private void tick() {
         parts.tick();
         Duration interval = facilities.settings().tickInterval();
-        long dueNanos = ports.loop().nanos() + interval.toNanos();
+        long nowNanos = ports.loop().nanos();
+longWaits.tick(nowNanos);
+long dueNanos = nowNanos + interval.toNanos();
         ports.loop().schedule(interval, () -> {
             workshop.pulse().waited(LatencyLog.Stage.LOOP, ports.loop().nanos() - dueNanos);
             tick();

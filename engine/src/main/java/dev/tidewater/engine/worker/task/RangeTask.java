@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -68,7 +69,8 @@ public final class RangeTask implements Participant {
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
-    private Grant grant;
+    private final long grantedNanos;
+ private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
     private List<SourceReader> sources = List.of();
@@ -91,7 +93,8 @@ public final class RangeTask implements Participant {
         this.frozenCopies = frozenCopies;
         this.workshop = workshop;
         this.grant = grant;
-        this.turn = new TaskPriority(workshop.facilities().ports().loop().nanos());
+        this.grantedNanos = workshop.facilities().ports().loop().nanos();
+this.turn = new TaskPriority(grantedNanos);
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
         Network network = workshop.facilities().ports().network();
@@ -170,6 +173,20 @@ public final class RangeTask implements Participant {
         }
         long timestamp = input.headBatch().records().timestamps()[input.headIndex()];
         return timestamp < 0 ? 0 : Math.max(0, nowMillis - timestamp);
+    }
+
+    /** How long this term has kept the range's oldest event waiting for a commit. Before it begins, that is since its grant. */
+    public long waitedNanos(long nowNanos) {
+        return switch (phase) {
+            case WAITING -> nowNanos - grantedNanos;
+            case OPEN -> Math.max(processor().oldestEventNanos(nowNanos), processor().unreadNanos(nowNanos));
+            case RELEASING, RELEASED, CLOSED -> 0;
+        };
+    }
+
+    /** What it would wait for, if its term gave it a turn. */
+    public Optional<Wait> waitsFor() {
+        return phase == Phase.WAITING ? Optional.of(Wait.PREDECESSOR) : whileOpen().flatMap(RangeProcessor::waitsFor);
     }
 
     public void tick() {
