@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.Feature;
@@ -11,6 +10,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -140,7 +140,11 @@ final class HeartbeatBuilder {
                 committer.recoveryPoint(),
                 released,
                 ranges.stream()
-                        .flatMap(range -> range.status().map(status -> status.waitingFor(waitOf(range, status.waitsFor()))).stream())
+                        .flatMap(range ->
+                                range
+                                        .status()
+                                        .map(status -> status.waitingFor(waitOf(range, status.waitsFor())))
+                                        .stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities
@@ -193,9 +197,9 @@ final class HeartbeatBuilder {
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
     Optional<Wait> waitOf(RangeTask range, Optional<Wait> next) {
-return next.map(own -> workshop.committer()
-                        .waitsFor(range.epoch())
-                        .or(() -> snapshots.waitOf(range))
-                        .orElse(cuts.waitOf(range).orElse(own)));
+        return next.map(own -> workshop.committer()
+                .waitsFor(range.epoch())
+                .or(() -> snapshots.waitOf(range))
+                .orElse(cuts.waitOf(range).orElse(own)));
     }
 }

@@ -95,7 +95,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final HeartbeatBuilder reports;
-private final LongWaitLog longWaits;
+    private final LongWaitLog longWaits;
     private final Parts parts = new Parts();
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
@@ -210,7 +210,7 @@ private final LongWaitLog longWaits;
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
                 workshop, ranges.values(), snapshots, cuts, idleness, guard, scrubber, worker, parts::problems);
-this.longWaits = new LongWaitLog(workshop, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
+        this.longWaits = new LongWaitLog(workshop, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
@@ -496,8 +496,8 @@ this.longWaits = new LongWaitLog(workshop, ranges.values(), range -> reports.wai
         parts.tick();
         Duration interval = facilities.settings().tickInterval();
         long nowNanos = ports.loop().nanos();
-longWaits.tick(nowNanos);
-long dueNanos = nowNanos + interval.toNanos();
+        longWaits.tick(nowNanos);
+        long dueNanos = nowNanos + interval.toNanos();
         ports.loop().schedule(interval, () -> {
             workshop.pulse().waited(LatencyLog.Stage.LOOP, ports.loop().nanos() - dueNanos);
             tick();

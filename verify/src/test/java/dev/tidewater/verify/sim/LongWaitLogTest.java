@@ -48,7 +48,7 @@ class LongWaitLogTest extends StagedMaps {
 
     @Test
     void namesTheCauseOfALongWaitOnceASecondAtMost() {
-        
+
         Runnable mend = owner().disk().slowDown(1_600 * Timeline.MILLIS);
         send(0, 50, 1);
         runMillis(1_500);

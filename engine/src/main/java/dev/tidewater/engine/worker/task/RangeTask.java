@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -17,6 +16,7 @@ import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.protocol.VerdictReport;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.worker.call.RecentFences;
@@ -70,7 +70,7 @@ public final class RangeTask implements Participant {
     private final EpochLog log;
     private final TaskPriority turn;
     private final long grantedNanos;
- private Grant grant;
+    private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
     private List<SourceReader> sources = List.of();
@@ -94,7 +94,7 @@ public final class RangeTask implements Participant {
         this.workshop = workshop;
         this.grant = grant;
         this.grantedNanos = workshop.facilities().ports().loop().nanos();
-this.turn = new TaskPriority(grantedNanos);
+        this.turn = new TaskPriority(grantedNanos);
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
         Network network = workshop.facilities().ports().network();
@@ -179,14 +179,17 @@ this.turn = new TaskPriority(grantedNanos);
     public long waitedNanos(long nowNanos) {
         return switch (phase) {
             case WAITING -> nowNanos - grantedNanos;
-            case OPEN -> Math.max(processor().oldestEventNanos(nowNanos), processor().unreadNanos(nowNanos));
+            case OPEN ->
+                Math.max(processor().oldestEventNanos(nowNanos), processor().unreadNanos(nowNanos));
             case RELEASING, RELEASED, CLOSED -> 0;
         };
     }
 
     /** What it would wait for, if its term gave it a turn. */
     public Optional<Wait> waitsFor() {
-        return phase == Phase.WAITING ? Optional.of(Wait.PREDECESSOR) : whileOpen().flatMap(RangeProcessor::waitsFor);
+        return phase == Phase.WAITING
+                ? Optional.of(Wait.PREDECESSOR)
+                : whileOpen().flatMap(RangeProcessor::waitsFor);
     }
 
     public void tick() {
