@@ -9,20 +9,21 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Asks all of a store's servers together, so that a hundred take as long as the slowest. */
-final class AtOnce {
-    interface Request<T> {
-        void sendTo(T server) throws IOException;
+/** Makes a request to each of a store's servers or objects together, so that a hundred take as long as the slowest. */
+public final class AtOnce {
+    /** Runs on a thread of its own. */
+    public interface Request<T> {
+        void sendTo(T target) throws IOException;
     }
 
     private AtOnce() {}
 
     /** Returns when all have answered, and then throws the first one's failure. */
-    static <T> void ask(List<T> servers, Request<T> request) throws IOException {
-        List<Callable<T>> calls = servers.stream()
-                .<Callable<T>>map(server -> () -> {
-                    request.sendTo(server);
-                    return server;
+    public static <T> void ask(List<T> targets, Request<T> request) throws IOException {
+        List<Callable<T>> calls = targets.stream()
+                .<Callable<T>>map(target -> () -> {
+                    request.sendTo(target);
+                    return target;
                 })
                 .toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -31,12 +32,12 @@ final class AtOnce {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while asking the store's servers");
+            throw new InterruptedIOException("interrupted while asking the store");
         } catch (ExecutionException e) {
             switch (e.getCause()) {
                 case IOException failure -> throw failure;
                 case RuntimeException failure -> throw failure;
-                case null, default -> throw new IllegalStateException("cannot ask the store's servers", e);
+                case null, default -> throw new IllegalStateException("cannot ask the store", e);
             }
         }
     }

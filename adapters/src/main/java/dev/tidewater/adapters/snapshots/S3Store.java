@@ -40,8 +40,8 @@ final class S3Store implements OpenStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
     private static final long MAX_PUT_BYTES = 2 * MultipartUpload.PART_BYTES;
 
-    /** The most that S3 copies in one request. */
-    private static final long MAX_COPY_BYTES = 5L << 30;
+    /** The most that S3 takes or copies in one request. */
+    private static final long MAX_REQUEST_BYTES = 5L << 30;
 
     /** Single events make many small reads, which must leave the engine its core. Larger ones bring what all events wait for. */
     private static final int SMALL_READ_BYTES = 256 << 10;
@@ -66,12 +66,16 @@ final class S3Store implements OpenStore {
     private final String bucket;
     private final String keyPrefix;
     private final String server;
+    private final long maxPutBytes;
 
     private S3Store(S3Location location, @Nullable URI endpoint) {
         this.s3 = S3Clients.build(endpoint, location.region(), throttling::onRefused);
         this.bucket = location.bucket();
         this.keyPrefix = location.prefix();
         this.server = endpoint == null ? "" : " at " + endpoint;
+        // A spread store gets its speed from its many servers. Each has one disk, on which it would copy the parts to
+        // join them.
+        this.maxPutBytes = location.endpoints().size() > 1 ? MAX_REQUEST_BYTES : MAX_PUT_BYTES;
     }
 
     /** Fails if the bucket is missing or forbidden. An outage may pass, so it is only logged. */
@@ -92,12 +96,12 @@ final class S3Store implements OpenStore {
                 writes,
                 "upload",
                 name,
-                () -> size <= MAX_PUT_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
+                () -> size <= maxPutBytes ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
     }
 
     @Override
     public void copy(String from, String to, long size) throws IOException {
-        if (size > MAX_COPY_BYTES) {
+        if (size > MAX_REQUEST_BYTES) {
             copyFrom(this, from, to, size);
             return;
         }

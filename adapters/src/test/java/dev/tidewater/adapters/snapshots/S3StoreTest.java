@@ -114,7 +114,7 @@ class S3StoreTest extends OpenStoreContract {
                 for (int key = 0; key < 200; key++) {
                     sorter.add(partition, ColumnFamily.VALUES, new byte[] {(byte) key}, cell.array(), 0, cell.size());
                 }
-                assertThat(sorter.upload(partition, 1)).hasSize(8);
+                assertThat(sorter.upload(partition, 1, SstSorter.Upload::run)).hasSize(8);
                 assertThat(store.list("run-")).hasSize(4 * (partition + 1));
             }
         }

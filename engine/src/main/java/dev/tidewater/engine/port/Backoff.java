@@ -1,8 +1,13 @@
 package dev.tidewater.engine.port;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Spaces out the attempts at one operation, and remembers why the last one failed. */
 public final class Backoff {
@@ -38,6 +43,22 @@ public final class Backoff {
                 case Result.Failed<T> failed -> retry(failed.detail(), () -> persist(operation, then));
             }
         });
+    }
+
+    /** Begins so many operations together, repeats each until it works, and gives their values in order. */
+    public static <T> void persistAll(
+            Loop loop, int count, BiConsumer<Integer, Consumer<Result<T>>> operation, Consumer<List<T>> then) {
+        if (count == 0) {
+            then.accept(List.of());
+        }
+        Map<Integer, T> values = new TreeMap<>();
+        IntStream.range(0, count)
+                .forEach(index -> new Backoff(loop).<T>persist(answer -> operation.accept(index, answer), value -> {
+                    values.put(index, value);
+                    if (values.size() == count) {
+                        then.accept(List.copyOf(values.values()));
+                    }
+                }));
     }
 
     /** The latest failure, once there have been several in a row. */

@@ -37,7 +37,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
-/** One shard of an import. Each of its partitions belongs to one lane, which sorts and uploads it. */
+/** One shard of an import. Each of its partitions belongs to one lane, which sorts it. Other threads upload its files. */
 public final class Import {
     /** Where the state comes from. */
     public interface Source {
@@ -82,10 +82,14 @@ public final class Import {
     private static final int QUEUE_LENGTH = 256;
     private static final int MAX_BUFFER_BYTES = 128 << 20;
 
+    /** A file that waits for a slow server must not hold up the next ones. Each takes room on the scratch disk meanwhile. */
+    private static final int UPLOADS_PER_LANE = 3;
+
     private final Plan plan;
     private final Map<String, StageLayout> stages = new LinkedHashMap<>();
     private final List<PartitionWriter> writers = new ArrayList<>();
     private final Lanes lanes;
+    private final Lanes uploads;
     private final LongAdder given = new LongAdder();
     private final LongAdder givenHashes = new LongAdder();
 
@@ -108,6 +112,7 @@ public final class Import {
                     new SstSorter(scratch, store, Settings.DEFAULTS.blockBytes(), bufferBytes, names)));
         }
         this.lanes = new Lanes("import", count, QUEUE_LENGTH);
+        this.uploads = Lanes.pooled("import-upload", count * UPLOADS_PER_LANE);
     }
 
     /**
@@ -127,6 +132,7 @@ public final class Import {
             source.requireWhole();
         } catch (IOException | RuntimeException e) {
             work.lanes.close();
+            work.uploads.close();
             try {
                 store.deleteAll(store.list(plan.id().instance() + "." + work.attempt + "."));
             } catch (IOException notDeleted) {
@@ -200,6 +206,7 @@ public final class Import {
                 EarlierWriters.with(Code.of(plan.job(), "", List.of()).schema(), source.writers(), stages.values());
         List<Savepoint.Input> inputs =
                 stages.values().stream().map(start::inputOf).toList();
+        SstSorter.Uploader uploader = upload -> uploads.submit(0, upload::run);
         Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
         for (StageLayout stage : stages.values()) {
             for (int own = 0; own < stage.partitions(); own++) {
@@ -209,11 +216,13 @@ public final class Import {
                     PartitionWriter writer = writers.get(laneOf(partition));
                     lanes.submit(
                             laneOf(partition),
-                            () -> parts.put(partition, filled(empty, writer.finish(stage, partition, source))));
+                            () -> parts.put(
+                                    partition, filled(empty, writer.finish(stage, partition, source, uploader))));
                 }
             }
         }
         lanes.finish();
+        uploads.finish();
         for (StageLayout stage : stages.values()) {
             List<StateNote> notes = notesOfRawState(stage, start);
             for (int own = 0; own < stage.partitions(); own++) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.adapters.snapshots.AtOnce;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
@@ -9,10 +10,13 @@ import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
 /** The shards of one import that are whole in the store. Each is a manifest with only its own parts. */
@@ -121,9 +125,10 @@ public final class ImportedShards {
 
     /** A shard skips the keys of the others, which are lost unless those were given them too. */
     private void requireSameInput(int shards) throws IOException {
-        Optional<Given> first = givenTo(0, shards);
+        Map<Integer, Optional<Given>> given = new ConcurrentHashMap<>();
+        AtOnce.ask(IntStream.range(0, shards).boxed().toList(), shard -> given.put(shard, givenTo(shard, shards)));
         for (int shard = 1; shard < shards; shard++) {
-            if (!givenTo(shard, shards).equals(first)) {
+            if (!Objects.equals(given.get(shard), given.get(0))) {
                 throw new ProblemException(
                         "shards 0 and %d of %s were given different keys, lines, offsets or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input and another --id"
                                 .formatted(shard, id));
@@ -165,11 +170,9 @@ public final class ImportedShards {
         if (!missing.isEmpty()) {
             throw new ProblemException("these shards of " + id + " have not finished: " + String.join(", ", missing));
         }
-        List<Savepoint> shares = new ArrayList<>();
-        for (String name : names) {
-            shares.add(catalog.readManifest(name));
-        }
-        return shares;
+        Map<String, Savepoint> shares = new ConcurrentSkipListMap<>();
+        AtOnce.ask(names, name -> shares.put(name, catalog.readManifest(name)));
+        return List.copyOf(shares.values());
     }
 
     private List<String> written() throws IOException {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Threads that each work through a bounded queue of their own. After the first failure, no more work is done. */
@@ -22,13 +24,24 @@ public final class Lanes implements AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile boolean abandoned;
+    private int toldToEnd;
 
     public Lanes(String name, int count, int queueLength) {
+        this(name, count, () -> new ArrayBlockingQueue<>(queueLength));
+    }
+
+    private Lanes(String name, int count, Supplier<BlockingQueue<Work>> nextQueue) {
         for (int lane = 0; lane < count; lane++) {
-            BlockingQueue<Work> queue = new ArrayBlockingQueue<>(queueLength);
+            BlockingQueue<Work> queue = nextQueue.get();
             queues.add(queue);
             threads.add(Thread.ofPlatform().name(name + "-" + lane).daemon().start(() -> serve(queue)));
         }
+    }
+
+    /** Threads with no queues. Work that is submitted to any of them goes to the first that is free. */
+    static Lanes pooled(String name, int count) {
+        BlockingQueue<Work> handOver = new SynchronousQueue<>(true);
+        return new Lanes(name, count, () -> handOver);
     }
 
     /** Waits for room. Throws what any earlier work has thrown. */
@@ -56,8 +69,8 @@ public final class Lanes implements AutoCloseable {
 
     private void stop() {
         try {
-            for (BlockingQueue<Work> queue : queues) {
-                queue.put(END);
+            for (; toldToEnd < queues.size(); toldToEnd++) {
+                queues.get(toldToEnd).put(END);
             }
             for (Thread thread : threads) {
                 thread.join();

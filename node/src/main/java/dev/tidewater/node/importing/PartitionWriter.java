@@ -61,15 +61,16 @@ public final class PartitionWriter {
         (subKey.length == 0 ? values : entries).add(partition, key, name, value);
     }
 
-    /** Returns the partition's layers, which are in the store. */
-    List<SstView> finish(StageLayout stage, int partition, Import.Source source) throws IOException {
+    /** Returns the partition's layers, which are in the store once their uploads have ended. */
+    List<SstView> finish(StageLayout stage, int partition, Import.Source source, SstSorter.Uploader uploader)
+            throws IOException {
         staged.flush();
         Unstaging unstaging = new Unstaging(stage, partition, source);
         sorter.drain(stagingOf(partition), unstaging::visit);
         unstaging.endState();
         values.flush();
         entries.flush();
-        return sorter.upload(partition, RUN_BYTES);
+        return sorter.upload(partition, RUN_BYTES, uploader);
     }
 
     private static int stagingOf(int partition) {

@@ -43,6 +43,8 @@ import dev.tidewater.node.importing.StartPositions;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,11 +59,16 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -482,7 +489,7 @@ class ImportTest {
             for (long key = 0; key < 5000; key++) {
                 sorter.add(0, ColumnFamily.VALUES, Codecs.LONG.encode(key), cell.array(), 0, cell.size());
             }
-            List<SstView> layers = sorter.upload(0, 100);
+            List<SstView> layers = sorter.upload(0, 100, SstSorter.Upload::run);
 
             assertThat(layers).hasSize(8);
             assertThat(disk.list()).isEmpty();
@@ -613,6 +620,47 @@ class ImportTest {
                                         savepoint.write("users", "u1", state -> state.set(SECRET, new Secret(largest))))
                         .runs())
                 .hasSize(1);
+    }
+
+    @Test
+    void uploadsGoOnWhileOneWaitsForASlowServer() throws IOException {
+        Savepoint usual = generate("usual", ImportTest::everyKind);
+        CountDownLatch allBegun = new CountDownLatch(usual.runs().size());
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        beforeEachUploadOfARun(() -> {
+            allBegun.countDown();
+            if (isFirst.getAndSet(false)) {
+                assertThat(allBegun.await(1, TimeUnit.MINUTES)).isTrue();
+            }
+        });
+
+        assertThat(cellsOf(generate("slow", ImportTest::everyKind))).isEqualTo(cellsOf(usual));
+    }
+
+    @Test
+    void anImportWhoseLastUploadFailsLeavesNothing() throws IOException {
+        AtomicInteger left = new AtomicInteger(
+                generate("usual", ImportTest::everyKind).runs().size());
+        beforeEachUploadOfARun(() -> {
+            if (left.decrementAndGet() == 0) {
+                throw new IOException("the server is full");
+            }
+        });
+
+        assertThatThrownBy(() -> generate("bad", ImportTest::everyKind)).hasMessageContaining("the server is full");
+        assertThat(store.list("savepoint.bad")).isEmpty();
+    }
+
+    private void beforeEachUploadOfARun(Executable action) {
+        OpenStore real = store;
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (method.getName().equals("upload") && arguments[0].toString().endsWith(".run")) {
+                action.execute();
+            }
+            return method.invoke(real, arguments);
+        };
+        store = (OpenStore)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {OpenStore.class}, handler);
     }
 
     private Savepoint generate(String id, StateGenerator generator) throws IOException {

@@ -13,8 +13,11 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -163,6 +166,23 @@ abstract class StagedCounts {
         operator.client().remedy(remedy, true, answers::add);
         pass(10);
         return ((Result.Ok<RemedyAnswer>) answers.getFirst()).value();
+    }
+
+    /** Takes a savepoint, stops every machine, and leaves nothing else of the job but its results. */
+    SavepointId saveAndLoseTheJob() {
+        operator.client().save("", _ -> {});
+        pass(30);
+        List<Result<Response.Saves>> saves = new ArrayList<>();
+        operator.client().saves(new Request.DescribeSaves(), saves::add);
+        pass(1);
+        SavepointId savepoint = ((Result.Ok<Response.Saves>) saves.getFirst())
+                .value().latest().stream().findFirst().orElseThrow().id();
+        cluster.machines().forEach(Machine::losePower);
+        pass(60);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        return savepoint;
     }
 
     void restart(List<Machine> machines) {

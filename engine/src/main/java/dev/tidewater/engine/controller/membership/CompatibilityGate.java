@@ -37,6 +37,7 @@ final class CompatibilityGate {
     private static final int SAMPLES_PER_STAGE = 64;
 
     private static final int TIMEOUTS_TO_SHOW_A_REFUSAL = 40;
+    private static final int TIMEOUTS_PER_TURN = 2;
 
     private record Refusal(String reason, long nanos) {}
 
@@ -56,6 +57,7 @@ final class CompatibilityGate {
     /** The workers that have passed, but one of whose new outputs could not be found. */
     private final Map<String, Refusal> lackingOutputs = new TreeMap<>();
 
+    private final TrialTurns turns;
     private long waitingUntilNanos = Long.MIN_VALUE;
 
     /**
@@ -67,11 +69,15 @@ final class CompatibilityGate {
         this.context = context;
         this.state = context.state();
         this.roots = roots;
+        this.turns = new TrialTurns(TIMEOUTS_PER_TURN * context.failureTimeoutNanos());
         this.leaders = JobSchema.of(context.job(), List.of());
     }
 
     /** Whether the worker may be admitted now. If not, it is told why, or what to try first, or it just asks again. */
     boolean passes(Message.Join join) {
+        if (join.tried()) {
+            turns.end(join.info().id());
+        }
         Code code = join.code();
         Optional<String> unvouched = obstacleTo(code);
         Optional<String> obstacle = unvouched
@@ -269,7 +275,7 @@ final class CompatibilityGate {
             return true;
         }
         Optional<List<Message.Sample>> samples = awaitRoots().map(parts -> samplesOf(parts, join.code()));
-        samples.filter(some -> !some.isEmpty())
+        samples.filter(some -> !some.isEmpty() && turns.take(join.info().id(), context.nanos()))
                 .ifPresent(some -> context.exchange()
                         .send(join.info().address(), new Message.Trial(join.nonce(), some, List.of())));
         return samples.filter(List::isEmpty).isPresent();

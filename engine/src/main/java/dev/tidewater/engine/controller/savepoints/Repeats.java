@@ -124,27 +124,24 @@ final class Repeats {
     }
 
     /** A topic that has never had a record has no result that could be repeated. */
-    private void findRecords(List<Partition> left, String doubt, Consumer<Optional<String>> then) {
-        if (left.isEmpty()) {
-            then.accept(Optional.empty());
-            return;
-        }
-        new Backoff(ports.loop())
-                .<Log.Extent>persist(
-                        answer -> ports.log()
-                                .extent(left.getFirst(), context.obstacle().watching("create the job", answer)),
-                        extent -> {
-                            if (extent.end() == 0) {
-                                findRecords(left.subList(1, left.size()), doubt, then);
-                            } else {
-                                String risk =
-                                        doubt + ". Topic " + left.getFirst().topic()
-                                                + " has had records, and any that came of later input or timers would appear a second time"
-                                                + ADVICE;
-                                // They may be those of the job that this controller's successor has created.
-                                context.decisions().whenConfirmed(() -> then.accept(Optional.of(risk)));
-                            }
-                        });
+    private void findRecords(List<Partition> partitions, String doubt, Consumer<Optional<String>> then) {
+        Consumer<Partition> refuse = written -> {
+            String risk = doubt + ". Topic " + written.topic()
+                    + " has had records, and any that came of later input or timers would appear a second time"
+                    + ADVICE;
+            // They may be those of the job that this controller's successor has created.
+            context.decisions().whenConfirmed(() -> then.accept(Optional.of(risk)));
+        };
+        Backoff.<Log.Extent>persistAll(
+                ports.loop(),
+                partitions.size(),
+                (index, answer) -> ports.log()
+                        .extent(partitions.get(index), context.obstacle().watching("create the job", answer)),
+                extents -> IntStream.range(0, extents.size())
+                        .filter(index -> extents.get(index).end() > 0)
+                        .mapToObj(partitions::get)
+                        .findFirst()
+                        .ifPresentOrElse(refuse, () -> then.accept(Optional.empty())));
     }
 
     /** A controller that has been deposed would take the job that its successor has created for another. */

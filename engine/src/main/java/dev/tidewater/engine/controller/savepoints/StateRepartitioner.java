@@ -60,7 +60,7 @@ final class StateRepartitioner {
             }
             List<List<SstView>> all = new ArrayList<>();
             for (int partition = 0; partition < partitions; partition++) {
-                all.add(sorter.upload(partition, Long.MAX_VALUE));
+                all.add(sorter.upload(partition));
             }
             return all;
         }

@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -209,15 +208,10 @@ public final class InputSurvey {
     }
 
     private <T> void askEach(int count, BiConsumer<Integer, Consumer<Result<T>>> question, Consumer<List<T>> then) {
-        TreeMap<Integer, T> answers = new TreeMap<>();
-        IntStream.range(0, count)
-                .forEach(i -> new Backoff(ports.loop())
-                        .<T>persist(
-                                answer -> question.accept(i, obstacle.watching("create the job", answer)), answer -> {
-                                    answers.put(i, answer);
-                                    if (answers.size() == count) {
-                                        then.accept(List.copyOf(answers.values()));
-                                    }
-                                }));
+        Backoff.persistAll(
+                ports.loop(),
+                count,
+                (index, answer) -> question.accept(index, obstacle.watching("create the job", answer)),
+                then);
     }
 }

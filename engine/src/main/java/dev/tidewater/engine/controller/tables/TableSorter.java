@@ -107,9 +107,8 @@ final class TableSorter implements AutoCloseable {
     List<TableLoad.Preload> upload() throws IOException {
         List<TableLoad.Preload> preloads = new ArrayList<>();
         for (int partition = 0; partition < topic.partitions(); partition++) {
-            Optional<SstFile> file = sorter.upload(partition, Long.MAX_VALUE).stream()
-                    .map(SstView::run)
-                    .findAny();
+            Optional<SstFile> file =
+                    sorter.upload(partition).stream().map(SstView::run).findAny();
             preloads.add(new TableLoad.Preload(file, topic.olderPartEnd(partition)));
         }
         return preloads;

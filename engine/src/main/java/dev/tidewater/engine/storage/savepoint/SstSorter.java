@@ -37,6 +37,16 @@ public final class SstSorter implements AutoCloseable {
     /** What sorting a group takes besides its bytes. */
     private static final int GROUP_OVERHEAD_BYTES = 128;
 
+    /** Sends one finished file to the store, and deletes it from the disk. Any thread may run it. */
+    public interface Upload {
+        void run() throws IOException;
+    }
+
+    /** Runs an upload, at once or in the background. */
+    public interface Uploader {
+        void begin(Upload upload) throws IOException;
+    }
+
     /** One family of one bucket. */
     private static final class Pile {
         final ColumnFamily family;
@@ -97,12 +107,17 @@ public final class SstSorter implements AutoCloseable {
         }
     }
 
+    /** Empties a bucket into the store, as one run for each family. */
+    public List<SstView> upload(int bucket) throws IOException {
+        return upload(bucket, Long.MAX_VALUE, Upload::run);
+    }
+
     /**
-     * Empties a bucket into the store. No two runs of a family overlap.
+     * Empties a bucket into runs, which are in the store once their uploads have ended. No two runs of a family overlap.
      *
      * @param runBytes a family that is larger is cut into up to eight equal slices
      */
-    public List<SstView> upload(int bucket, long runBytes) throws IOException {
+    public List<SstView> upload(int bucket, long runBytes, Uploader uploader) throws IOException {
         List<SstView> uploaded = new ArrayList<>();
         for (List<SstView> spilled : take(bucket)) {
             long bytes = spilled.stream().mapToLong(SstView::bytes).sum();
@@ -121,7 +136,8 @@ public final class SstSorter implements AutoCloseable {
                         ? Optional.of(merge(spilled).run())
                         : mergeWithin(slice, spilled, newFile(bucket * pieces + piece));
                 if (run.isPresent()) {
-                    byPiece.put(piece, upload(run.get()));
+                    uploader.begin(handOver(run.get()));
+                    byPiece.put(piece, SstView.of(run.get()));
                 }
             }
             uploaded.addAll(byPiece.values());
@@ -138,10 +154,16 @@ public final class SstSorter implements AutoCloseable {
         }
     }
 
-    private SstView upload(SstFile run) throws IOException {
-        store.upload(run.name(), Objects.requireNonNull(localFiles.get(run.name())), run.size());
-        delete(run.name());
-        return SstView.of(run);
+    private Upload handOver(SstFile run) {
+        Disk file = Objects.requireNonNull(localFiles.get(run.name()));
+        forget(run.name());
+        return () -> {
+            try {
+                store.upload(run.name(), file, run.size());
+            } finally {
+                disk.delete(run.name());
+            }
+        };
     }
 
     /** For each family that has cells, its runs, newest first. */
@@ -210,8 +232,7 @@ public final class SstSorter implements AutoCloseable {
     private String newFile(int turn) {
         String name = newFile();
         while (!store.placesInTurn(name, turn)) {
-            localFiles.remove(name);
-            disk.untrack(name);
+            forget(name);
             name = newFile();
         }
         return name;
@@ -224,10 +245,15 @@ public final class SstSorter implements AutoCloseable {
     }
 
     private void delete(String name) throws IOException {
-        if (localFiles.remove(name) != null) {
-            disk.untrack(name);
-            files.forget(name);
+        if (localFiles.containsKey(name)) {
+            forget(name);
             disk.delete(name);
         }
+    }
+
+    private void forget(String name) {
+        localFiles.remove(name);
+        disk.untrack(name);
+        files.forget(name);
     }
 }

@@ -42,7 +42,7 @@ class SstSorterTest {
         cell.add(CellNames.startOf("a"), 2, new byte[1], 0, 1);
         try (SstSorter sorter = new SstSorter(disk, watchedStore(), 4096, 1 << 20, () -> "run")) {
             sorter.add(0, ColumnFamily.VALUES, new byte[] {1}, cell.array(), 0, cell.size());
-            return sorter.upload(0, Long.MAX_VALUE);
+            return sorter.upload(0);
         }
     }
 
