@@ -35,6 +35,24 @@ The alternatives here were reasoned about, and not built.
   and reaches all the jobs that read the savepoint.
 - **Runs are cut at 256 MB**, into at most eight for a partition's family. A move copies only the stretch of a run that it needs, so this only lets a new owner read locally sooner. It was not measured.
 
+## Slow servers
+[At 2 TB](../runs/the-fleet-on-separate-machines.md) the last tenth of the bytes took nearly as long as the rest. A thread merged a file, uploaded it, and only then began the next.
+So it stood still whenever its file was for one of the few servers with slow disks. Two things changed:
+
+- **Uploads run in the background**, three for each sorting thread. The bound is for the scratch disk, which holds each file until it is in the store.
+- **A spread store gets each file in one request.** Such a server kept the parts of an upload as files, and then copied them into one.
+
+One partition of 1.1 GiB went to four S3Proxy servers, one limited to 20 MB/s and the others to 60. These are single runs on four busy cores, and include making the state.
+
+| | before | after | from |
+| --- | ---: | ---: | --- |
+| the import, s | 55 | 33 | both changes; the limits were on the network, so mostly the first |
+| written to the servers' disks, MB | 2,374 | 1,187 | the second |
+| read back by the servers, MB | 1,189 | 0 | the second |
+
+Every server still gets an equal share, so an import takes at least as long as the slowest needs for its own. Two ways around that were not built. Sending a late file to another server
+would overfill disks that are sized for an equal share. Leaving out the slower of a mirrored pair would leave those files with one copy.
+
 ## Found on the way
 Moving a savepoint to another number of partitions wrote a run for every family, and so wrote every cell a second time as a working set. The sort that both now share is told each cell's family.
 An export did not show which keys of a joined range were ahead of the rest, so its offsets could not have restarted a job exactly.

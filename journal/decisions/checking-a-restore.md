@@ -25,6 +25,19 @@ job 5 s after it began to lead. The job ran 28 s after `up`, which includes star
 No step before the job runs reads more for a larger savepoint, apart from its manifest and one listing. 10 GB was not run.
 In a second run the job ran after 23.5 s, and had all its state by 40 s. The load began only then, so the time to the first result was not measured.
 
+## What grew with the fleet
+[At 2 TB](../runs/the-fleet-on-separate-machines.md) the controller needed 75 s before it admitted a worker, though it checked nothing. We guessed at the number of files, which was wrong.
+Its log and its machine's counters, read beside the code, gave these parts:
+
+| | took, s | why | now |
+| --- | ---: | --- | --- |
+| opening the store | 7 | a client for each of 192 servers, in a cold JVM; the profile is flat | unchanged; one bucket needs one client |
+| until the job was created | 54 | An import accounts for no output, so the ends of all 960 output partitions were confirmed, one after another. | All are asked for together, and the Kafka client joins them for each broker. |
+| until the first admission | 13 | All 200 workers tried their code on the same few files. The controller sent them 50 MB/s of samples meanwhile. | Eight at a time do (`TrialTurns`). Once one is admitted, the rest of its build need no trial. |
+| `finish-import`, before those | 34 | five requests in a row for each of 200 shards | All shards are read together. |
+
+`FleetRestoreTest` holds the two in the middle. Giving each worker other samples would also have spread the trial's reads, but then any one sample that happens to decode would let a bad build in.
+
 ## Imports
 An import read each file back from the store, to find out whether its scratch disk had changed it: 45,000 requests in a row for 9.5 GB. It now
 remembers a checksum of each piece that it writes, and compares it as the upload reads that piece, as workers do. It makes no read of the store.

@@ -43,7 +43,7 @@ No more than 500 machines could be had, so the 120 evening workers ran two to a 
 | --- | --- |
 | Each process tried the 192 cold stores one after another, for 4.5 minutes | It asks them all at once |
 | Every partition began its import with the same slice, so all wrote to the same 12 pairs: 2.6 GB/s, and one disk filled | Each begins with another slice: 8 GB/s at first |
-| Importers still queued at the few stores with slow disks. The last tenth of the bytes took nearly as long as the rest | Not mended. One store was stopped for four minutes, so that its pair went on without it |
+| Importers still queued at the few stores with slow disks. The last tenth of the bytes took nearly as long as the rest | One store was stopped for four minutes, so that its pair went on without it. [Uploads have changed since](../decisions/bulk-import.md#slow-servers) |
 | A problem in `status` named all 192 stores before it said what was wrong | It names three pairs |
 | The loaders began to age the history at different moments. Within seconds a plan to spread hot ranges moved **28.8% of all keys**, 496 GiB, and the next plan 16.7% | Not mended: [FL1](../bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). Both controllers were restarted with `--leave-hot-ranges` |
 
