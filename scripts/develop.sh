@@ -23,10 +23,12 @@ lint() {
 }
 
 run_tests() {
-  case " $* " in
-    *" all "*) lint ;;
-    *) locked package ;;
-  esac
+  if [ -z "${TIDEWATER_NO_BUILD:-}" ]; then
+    case " $* " in
+      *" all "*) lint ;;
+      *) locked package ;;
+    esac
+  fi
   [ $# = 0 ] || fetch_old_kafka
   local target=$home/verify/target
   # shellcheck disable=SC2046 # the options are split into words on purpose

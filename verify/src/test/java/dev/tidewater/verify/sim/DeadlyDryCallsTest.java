@@ -20,7 +20,6 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.worker.CallWatch;
@@ -30,7 +29,6 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.world.Timeline;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -163,20 +161,9 @@ class DeadlyDryCallsTest extends StagedCounts {
     }
 
     @Test
-    void rangesAgreeOnWhatIsLateInAJobThatStartsFromASavepoint() throws IOException {
+    void rangesAgreeOnWhatIsLateInAJobThatStartsFromASavepoint() {
         hangAndMend();
-        operator.client().save("", _ -> {});
-        pass(20);
-        SavepointId id = new Catalog(cluster.store().connect("operator"))
-                .list()
-                .getFirst()
-                .manifest()
-                .orElseThrow()
-                .id();
-        cluster.machines().forEach(Machine::losePower);
-        pass(20);
-        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal()).forEach(cluster.kafka()::empty);
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        SavepointId id = saveAndLoseTheJob();
 
         cluster.startFrom(
                 new Origin(id, JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).allowingRepeats());

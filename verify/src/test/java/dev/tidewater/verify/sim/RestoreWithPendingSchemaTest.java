@@ -8,12 +8,8 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
-import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.cluster.Machine;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +30,7 @@ class RestoreWithPendingSchemaTest extends StagedCounts {
     }
 
     @Test
-    void itWaitsAndThenRefusesToMakeARecordLate() throws IOException {
+    void itWaitsAndThenRefusesToMakeARecordLate() {
         cluster.kafka().recreate(INPUT, 2);
         startOneWorker();
         long nowMillis = world.timeline().wallMillis();
@@ -57,21 +53,9 @@ class RestoreWithPendingSchemaTest extends StagedCounts {
         assertThat(refusals).isNotEmpty().allMatch(why -> why.contains("would be late"));
     }
 
-    private SavepointId saveAndDestroy() throws IOException {
+    private SavepointId saveAndDestroy() {
         pass(5);
-        operator.client().save("", _ -> {});
-        pass(20);
-        SavepointId id = new Catalog(cluster.store().connect("operator"))
-                .list()
-                .getFirst()
-                .manifest()
-                .orElseThrow()
-                .id();
-        cluster.machines().forEach(Machine::losePower);
-        pass(20);
-        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal()).forEach(cluster.kafka()::empty);
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
-        return id;
+        return saveAndLoseTheJob();
     }
 
     private String keyIn(int partitionOfTwo) {

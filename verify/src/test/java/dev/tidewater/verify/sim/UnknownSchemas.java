@@ -12,13 +12,9 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
-import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.SchemaSelector;
-import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.cluster.Machine;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -162,20 +158,9 @@ abstract class UnknownSchemas extends StagedCounts {
     }
 
     @Test
-    void aJobThatStartsFromASavepointKeepsTheVerdict() throws IOException {
+    void aJobThatStartsFromASavepointKeepsTheVerdict() {
         order(REJECT);
-        operator.client().save("", _ -> {});
-        pass(20);
-        SavepointId id = new Catalog(cluster.store().connect("operator"))
-                .list()
-                .getFirst()
-                .manifest()
-                .orElseThrow()
-                .id();
-        cluster.machines().forEach(Machine::losePower);
-        pass(20);
-        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal()).forEach(cluster.kafka()::empty);
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        SavepointId id = saveAndLoseTheJob();
 
         cluster.startFrom(
                 new Origin(id, JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).allowingRepeats());

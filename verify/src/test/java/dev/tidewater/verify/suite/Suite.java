@@ -37,7 +37,6 @@ public final class Suite implements Callable<Integer> {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final Path home = Path.of(System.getProperty("tidewater.home"));
-    private final Path logs = home.resolve(".run/tests");
 
     @Parameters(
             paramLabel = "NAME",
@@ -85,8 +84,8 @@ public final class Suite implements Callable<Integer> {
             System.err.println("tidewater: no test class has any of " + names + " in its name.");
             return 2;
         }
-        Files.createDirectories(logs);
-        System.out.printf("Testing on %d cores, %d at a time. Logs are in %s.%n", CORES, lanes, logs);
+        Files.createDirectories(logs());
+        System.out.printf("Testing on %d cores, %d at a time. Logs are in %s.%n", CORES, lanes, logs());
 
         Progress progress = new Progress(batches.size());
         ExecutorService ordinary = Executors.newFixedThreadPool(lanes);
@@ -121,6 +120,11 @@ public final class Suite implements Callable<Integer> {
         return 0;
     }
 
+    /** CI runs the two tiers side by side, and some of their batches have the same name. */
+    private Path logs() {
+        return home.resolve(withoutQuick ? ".run/tests/long" : ".run/tests");
+    }
+
     private boolean isWanted(Kind kind, String className) {
         if (QuickTests.include(kind, className) && (withoutQuick || names.isEmpty())) {
             return !withoutQuick;
@@ -133,7 +137,7 @@ public final class Suite implements Callable<Integer> {
     }
 
     private void run(Batch batch, ProcessBuilder command, Progress progress) {
-        Path log = logs.resolve(batch.name() + ".log");
+        Path log = logs().resolve(batch.name() + ".log");
         progress.began(batch);
         try {
             Process process = command.redirectErrorStream(true)
