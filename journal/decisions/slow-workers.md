@@ -22,7 +22,23 @@ Only the last of these was built. The others fail on paper.
 
 A broker is pinged only if no ordinary call was answered quickly. The worker is fenced and not drained: a drain that was ordered after 2 s left waits of 4.3 to 8.3 s, since it goes through the sick machine.
 
+## What leaving costs
+At 320 workers with 9 GB each, those rules [fenced 48 workers in vain](../bugs/bug-FL2-slow-links-fence-many-workers.md). They also fenced a new owner whose disk was busy with its copy,
+and a worker for one collection of 1.2 s. Such a failover had a longest wait of 2.5 to 4.3 s, and most of these workers had waits of under one.
+
+| option | verdict |
+| --- | --- |
+| higher thresholds | The trips took 100 to 800 ms, and so do those of a link that really is sick. Not built. |
+| a fixed number of fences an hour | It would be spent in the first seconds of a bad minute, and then leave a dead disk at work. Not built. |
+| bear a trouble until it has cost as much as the failover | This is the classic answer to not knowing how long a trouble lasts. Built first. Every lasting stall at 10 GB then costs 3.9 s before its failover begins, and the target is 2 s. |
+| **the same, at a price that starts low and follows experience** | The first stall in a calm fleet is left after 1.3 s. Each one that then passed by itself, and each replacement that has not yet helped, doubles that. |
+
+So the first two stalls of 3 s in ten minutes still cost a failover each. No rule can both wait for those and leave a lasting one within 2 s.
+In `SlowLinksTest`, whose state is tiny and so free to move, the budget alone lets 4 workers be fenced in 40 s. With witnesses, none is.
+
 ## Wrong guesses
+- Harm was first the plain sum of lateness. Steady waits of 600 ms then bought a failover of 3 s within two seconds. Lateness now counts by its square.
+- A worker's wait was its oldest uncommitted event's plus its oldest unpublished commit's. One stall holds up both, so 2.5 s were reported as 5.
 - Probation was 30 s, doubling to 32 minutes. Seed 8 of the simulator then found a job that stayed short of a sound worker long after its last fault. It is now 9 s, doubling to 144 s.
 - The ping and the keep-alive of idle sockets are the same Kafka request, and the keep-alive's code swallowed both answers. Idle spares then went on probation.
   The simulator has no sockets and could not see that. `KafkaLogIT` does now.

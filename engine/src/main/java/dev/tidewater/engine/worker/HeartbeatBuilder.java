@@ -111,9 +111,15 @@ final class HeartbeatBuilder {
         long unpublishedNanos = workshop.committer().unpublishedNanos();
         return ranges.stream()
                 .flatMap(range -> range.whileOpen().stream())
-                .mapToLong(range -> Math.max(range.oldestEventNanos(now) + unpublishedNanos, range.unreadNanos(now)))
+                .mapToLong(range -> Math.max(inTurn(range.oldestEventNanos(now), unpublishedNanos), range.unreadNanos(now)))
                 .max()
                 .orElse(0);
+    }
+
+    /** An event waits for its commit, and then to be published. If both waits are long, they are one stall that is seen twice. */
+    private long inTurn(long firstNanos, long secondNanos) {
+        long shortNanos = facilities.settings().heartbeatInterval().toNanos();
+        return Math.min(firstNanos + secondNanos, Math.max(firstNanos, secondNanos) + shortNanos);
     }
 
     private long behindMillis() {

@@ -3,8 +3,6 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.CoverageMark;
-import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
@@ -82,6 +80,30 @@ class SlowWorkersTest extends StagedFleet {
         }
 
         assertThat(fences()).isOne();
+    }
+
+    @Test
+    void noOtherWorkerIsLeftUntilLeavingTheLastHasHelped() {
+        startUnderLoad(6, 2);
+        Runnable cure = SlowMachine.LATE_LINK.afflict(world, ownerOf(HOT_KEY));
+        Runnable calm = overloadOneKey();
+        pass(5);
+        cure.run();
+        pass(20);
+        assertThat(problems(WorkerProblem.WORKER_ON_PROBATION)).isEmpty();
+
+        Machine second = activeWorkers().stream()
+                .filter(machine -> !machine.equals(ownerOf(HOT_KEY)))
+                .findFirst()
+                .orElseThrow();
+        SlowMachine.STOLEN_PROCESSOR.afflict(world, second);
+        pass(5);
+        assertThat(fences()).isOne();
+
+        calm.run();
+        world.timeline().runUntil(() -> fences() == 2, 120_000 * MILLIS);
+        assertThat(fences()).isEqualTo(2);
+        assertEveryEventIsAnswered();
     }
 
     @Test
@@ -167,13 +189,8 @@ class SlowWorkersTest extends StagedFleet {
     @Test
     void aNewOwnerWhoseDiskAndLinkAreFullOfItsMoveIsNotASlowMachine() {
         startUnderLoad(2, 2);
-        List<Machine> before = activeWorkers();
-        order(new Command.Rescale(3));
-        world.timeline().runUntil(() -> activeWorkers().size() == 3, 5_000 * MILLIS);
-        Machine newcomer = activeWorkers().stream()
-                .filter(machine -> !before.contains(machine))
-                .findFirst()
-                .orElseThrow();
+        Machine newcomer = growByOne();
+
         List<Runnable> cures =
                 List.of(newcomer.disk().slowDown(350 * MILLIS), SlowMachine.LATE_LINK.afflict(world, newcomer));
         long startNanos = world.timeline().now();
@@ -189,9 +206,5 @@ class SlowWorkersTest extends StagedFleet {
         assertThat(fences()).isZero();
         assertThat(problems(WorkerProblem.WORKER_ON_PROBATION)).isEmpty();
         assertEveryEventIsAnswered();
-    }
-
-    private long fences() {
-        return world.coverage().count(CoverageMark.SLOW_WORKER_FENCED);
     }
 }

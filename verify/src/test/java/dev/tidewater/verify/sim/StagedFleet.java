@@ -8,6 +8,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
@@ -91,6 +92,17 @@ abstract class StagedFleet {
         operator.client().command(command, _ -> {});
     }
 
+    /** Returns the new owner as soon as the plan is made. */
+    Machine growByOne() {
+        List<Machine> before = activeWorkers();
+        order(new Command.Rescale(before.size() + 1));
+        world.timeline().runUntil(() -> activeWorkers().size() > before.size(), 5 * SECONDS);
+        return activeWorkers().stream()
+                .filter(machine -> !before.contains(machine))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** One key gets more events, and dearer ones, than any worker can process. Returns what ends that. */
     Runnable overloadOneKey() {
         hotEventsPerRound = 400;
@@ -149,6 +161,11 @@ abstract class StagedFleet {
                 .mapToLong(worker -> worker.term().number())
                 .max()
                 .orElseThrow();
+    }
+
+    /** Of workers that were found slow. */
+    long fences() {
+        return world.coverage().count(CoverageMark.SLOW_WORKER_FENCED);
     }
 
     List<Machine> activeWorkers() {

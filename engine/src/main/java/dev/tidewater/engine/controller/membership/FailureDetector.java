@@ -114,6 +114,7 @@ public final class FailureDetector {
             alive.forEach(member -> check(member, roster.of(member.term()), now));
         }
         sickWorkers.tick(alive);
+        slowWorkers.tick(now);
     }
 
     public List<Problem> problems() {

@@ -71,6 +71,9 @@ public final class HeartbeatTracker {
         /** Goes up with each checkup that it fails, and down with each that it passes. */
         int strikes;
 
+        /** What its events have suffered while it had strikes, in {@linkplain FailoverCost#harmOf failovers}. */
+        double harm;
+
         boolean onProbation;
 
         private long firstHeardNanos = Long.MAX_VALUE;

@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The workers that are given no ranges because they were slow. It goes by their ids, so a new term or a new process changes nothing. A worker
- * is let off once it has been well for a whole period, and the period doubles each time that it comes back.
+ * is let off once it has been well for a whole period, and the period doubles each time that it comes back. It is longer for a worker
+ * with much state, which must not be sent back while it is still on its way out.
  */
 final class Probation {
     private static final int TIMEOUTS_OF_FIRST_PERIOD = 6;
@@ -20,14 +22,14 @@ final class Probation {
 
     private static final class Entry {
         final Ailment ailment;
-        final int doublings;
+        final long periodNanos;
         boolean serving = true;
         long wellSinceNanos;
         long heardNanos;
 
-        Entry(Ailment ailment, int doublings, long nowNanos) {
+        Entry(Ailment ailment, long periodNanos, long nowNanos) {
             this.ailment = ailment;
-            this.doublings = doublings;
+            this.periodNanos = periodNanos;
             this.wellSinceNanos = nowNanos;
             this.heardNanos = nowNanos;
         }
@@ -42,11 +44,16 @@ final class Probation {
         this.firstPeriodNanos = TIMEOUTS_OF_FIRST_PERIOD * timeoutNanos;
     }
 
-    void begin(String id, Ailment ailment, long nowNanos) {
+    void begin(String id, Ailment ailment, FailoverCost cost, long nowNanos) {
         byId.values().removeIf(entry -> nowNanos - entry.heardNanos > FORGOTTEN_AFTER_NANOS);
         Entry earlier = byId.get(id);
+        long periodNanos = 2 * Math.max(cost.landingNanos(), earlier == null ? 0 : earlier.periodNanos);
         byId.put(
-                id, new Entry(ailment, earlier == null ? 0 : Math.min(earlier.doublings + 1, MAX_DOUBLINGS), nowNanos));
+                id,
+                new Entry(
+                        ailment,
+                        Math.clamp(periodNanos, firstPeriodNanos, firstPeriodNanos << MAX_DOUBLINGS),
+                        nowNanos));
     }
 
     /** Time in which it was not heard from is not time in which it was well. */
@@ -57,7 +64,7 @@ final class Probation {
                 entry.wellSinceNanos = nowNanos;
             }
             entry.heardNanos = nowNanos;
-            entry.serving = nowNanos - entry.wellSinceNanos < firstPeriodNanos << entry.doublings;
+            entry.serving = nowNanos - entry.wellSinceNanos < entry.periodNanos;
         }
     }
 
@@ -66,9 +73,10 @@ final class Probation {
     }
 
     /** One whose machine has been taken away soon makes room for another. */
-    long count(long nowNanos) {
-        return byId.values().stream()
-                .filter(entry -> entry.serving && nowNanos - entry.heardNanos < TIMEOUTS_UNTIL_GONE * timeoutNanos)
-                .count();
+    Stream<String> serving(long nowNanos) {
+        return byId.entrySet().stream()
+                .filter(it -> it.getValue().serving
+                        && nowNanos - it.getValue().heardNanos < TIMEOUTS_UNTIL_GONE * timeoutNanos)
+                .map(Map.Entry::getKey);
     }
 }

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
  * <pre>
  * nobody is at its address, and half the others stay heard   not at all; after a mass silence, for the failure timeout
  * its process exists, and the store does not answer           for long, since a new owner could not load its state
+ * its process exists, and it has much state                   for as long as its {@link FailoverCost failover} would hold events up
  * otherwise                                                   for the failure timeout, and longer after a takeover or a mass silence
  * </pre>
  */
@@ -75,12 +76,18 @@ final class SilenceRule {
 
     /** Whether a deadline has passed, and all that is added to it. */
     boolean hasWaitedOut(Member member, long deadlineNanos, long now) {
-        long timeouts = 0;
-        if (roster.knockAt(member) == Knock.ACCEPTED && !storeAnswers.getAsBoolean()) {
-            timeouts = roster.isAnyFit() ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE;
+        long patienceNanos = roster.knockAt(member) == Knock.ACCEPTED ? patienceWithAPause(member) : 0;
+        return !grace.isUnderWay(now) && now - extraNanos(now) - patienceNanos >= deadlineNanos;
+    }
+
+    /** Beyond the failure timeout. */
+    private long patienceWithAPause(Member member) {
+        long timeoutNanos = context.failureTimeoutNanos();
+        if (!storeAnswers.getAsBoolean()) {
+            return timeoutNanos * (roster.isAnyFit() ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE);
         }
-        return !grace.isUnderWay(now)
-                && now - extraNanos(now) - timeouts * context.failureTimeoutNanos() >= deadlineNanos;
+        FailoverCost cost = FailoverCost.of(roster.reportOf(member.term()), context.settings());
+        return Math.max(0, cost.stallNanos() - timeoutNanos);
     }
 
     void noteFence(long now) {

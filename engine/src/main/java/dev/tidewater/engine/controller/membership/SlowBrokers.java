@@ -1,11 +1,13 @@
 package dev.tidewater.engine.controller.membership;
 
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.RoundTrip;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,18 +18,27 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Decides whose fault it is when workers find a broker slow. The leader times that broker itself. It is the broker's fault if the leader
- * finds it slow too, or if most workers do.
+ * Decides whose fault it is when workers find a broker slow. The other workers are the witnesses, and so is the leader, which times that
+ * broker itself. No worker is at fault if the leader finds it slow too, if most workers or several machines do, or if more than a few
+ * machines find any broker slow. A crowded network is slow on other links each moment, so complaints count for a while.
  */
 final class SlowBrokers {
     /** Workers get through to a broker that has recovered one after another, as their connections time out. */
     private static final int TIMEOUTS_OF_BLAME = 8;
 
+    /** Two machines of a large fleet may well be sick at once. */
+    private static final int SEVERAL_MACHINES = 3;
+
+    private static final int FEW_MACHINES_PERCENT = 3;
+
     private record Blame(long sinceNanos, long lastNanos) {}
+
+    private record Link(String machine, String broker) {}
 
     private final LeaderContext context;
     private final Supplier<List<Checkup>> checkups;
     private final Map<String, Blame> blamed = new TreeMap<>();
+    private final Map<Link, Long> slowLinkNanos = new HashMap<>();
     private Map<String, Long> ownMillis = Map.of();
 
     /** @param checkups gives the latest of each worker */
@@ -45,9 +56,20 @@ final class SlowBrokers {
             ownMillis = result instanceof Result.Ok<List<RoundTrip>>(List<RoundTrip> trips)
                     ? trips.stream().collect(Collectors.toMap(RoundTrip::broker, RoundTrip::millis, Math::max))
                     : Map.of();
-            blame(complaints, all.size());
+            review(complaints, all.size());
             context.ports().loop().schedule(context.settings().heartbeatInterval(), this::start);
         });
+    }
+
+    /** Takes the word of a worker that has failed more than one checkup. */
+    void onComplaint(Member witness, Checkup checkup) {
+        long now = context.nanos();
+        String machine = witness.admission().info().host().orElse(witness.id());
+        checkup.slowBrokers().forEach(trip -> slowLinkNanos.put(new Link(machine, trip.broker()), now));
+        checkup.slowBrokers().stream()
+                .map(RoundTrip::broker)
+                .filter(this::hasWitnesses)
+                .forEach(this::blame);
     }
 
     /** How long the leader takes to reach a broker, if it has just done so and the broker is not to blame. */
@@ -76,13 +98,34 @@ final class SlowBrokers {
                 .toList();
     }
 
-    private void blame(Map<String, Long> complaints, int workers) {
-        long now = context.nanos();
-        blamed.values().removeIf(blame -> now - blame.lastNanos() > TIMEOUTS_OF_BLAME * context.failureTimeoutNanos());
+    private void review(Map<String, Long> complaints, int workers) {
+        long oldestNanos = context.nanos() - TIMEOUTS_OF_BLAME * context.failureTimeoutNanos();
+        blamed.values().removeIf(blame -> blame.lastNanos() < oldestNanos);
+        slowLinkNanos.values().removeIf(nanos -> nanos < oldestNanos);
         complaints.forEach((broker, count) -> {
             if (ownMillis.getOrDefault(broker, 0L) >= RoundTrip.SLOW_MILLIS || (count > 1 && 2 * count > workers)) {
-                blamed.merge(broker, new Blame(now, now), (earlier, _) -> new Blame(earlier.sinceNanos(), now));
+                blame(broker);
             }
         });
+    }
+
+    private void blame(String broker) {
+        long now = context.nanos();
+        blamed.merge(broker, new Blame(now, now), (earlier, _) -> new Blame(earlier.sinceNanos(), now));
+    }
+
+    private boolean hasWitnesses(String broker) {
+        int few = Math.max(SEVERAL_MACHINES, context.state().members().size() * FEW_MACHINES_PERCENT / 100);
+        return haveComplained(few + 1, _ -> true) || haveComplained(SEVERAL_MACHINES, broker::equals);
+    }
+
+    private boolean haveComplained(int machines, Predicate<String> ofBroker) {
+        return slowLinkNanos.keySet().stream()
+                        .filter(link -> ofBroker.test(link.broker()))
+                        .map(Link::machine)
+                        .distinct()
+                        .limit(machines)
+                        .count()
+                == machines;
     }
 }

@@ -12,20 +12,21 @@ import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Takes the ranges from a worker whose machine is slow, and keeps it on {@link Probation}. The worker is fenced, since a drain would go
- * through the slow machine. Late events alone never lead to that: its checkups must show a cause which its peers do not share.
- * See journal/decisions/slow-workers.md.
+ * through the slow machine. Late events alone never lead to that: its checkups must show a cause which its peers do not share,
+ * and the harm must exceed the {@link FailoverCost}, at the price that the {@link ReplacementBudget} asks. See journal/decisions/slow-workers.md.
  */
 final class SlowWorkers {
     private static final Logger LOG = LoggerFactory.getLogger(SlowWorkers.class);
@@ -36,10 +37,8 @@ final class SlowWorkers {
     /** For what is not urgent: naming a cause, and passing over a spare. */
     private static final int STRIKES_THAT_LAST = 8;
 
-    private static final long RANGES_REMEMBERED_NANOS = Duration.ofMinutes(10).toNanos();
-
-    /** Ranges that were taken from a slow worker. */
-    private record Taken(String from, List<Range> ranges, Ailment.Part part, long nanos) {}
+    /** A move makes a sound machine look slow, and a failover would throw away what has been copied. */
+    private static final int PRICE_IN_A_MOVE = 32;
 
     private final LeaderContext context;
     private final ControlState state;
@@ -49,7 +48,7 @@ final class SlowWorkers {
     private final SlowBrokers brokers;
     private final PeerComparison comparison;
     private final Probation probation;
-    private final List<Taken> taken = new ArrayList<>();
+    private final ReplacementBudget budget;
 
     /** @param storeIsSound whether the store could give a new owner all its state */
     SlowWorkers(
@@ -65,10 +64,15 @@ final class SlowWorkers {
         this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true));
         this.comparison = new PeerComparison(brokers);
         this.probation = new Probation(context.failureTimeoutNanos());
+        this.budget = new ReplacementBudget(2 * context.failureTimeoutNanos());
     }
 
     void start() {
         brokers.start();
+    }
+
+    void tick(long nowNanos) {
+        budget.tick(this::isWell, nowNanos);
     }
 
     void onReport(Member member, Report report) {
@@ -103,6 +107,16 @@ final class SlowWorkers {
                 checkup.findsAnythingSlow() && !report.throttled() && PeerComparison.fails(checkup, isMoving(member));
         presence.checkup = Optional.of(checkup).filter(_ -> !report.throttled());
         presence.strikes = Math.clamp(presence.strikes + (fails ? 1L : -1L), 0, STRIKES_THAT_LAST);
+        if (fails) {
+            presence.harm += harmIn(member, checkup);
+        } else if (presence.strikes == 0) {
+            presence.harm = 0;
+        }
+        if (presence.strikes > 1
+                && !presence.onProbation
+                && !checkup.slowBrokers().isEmpty()) {
+            brokers.onComplaint(member, checkup);
+        }
         // Asked from the first strike on, since the answer takes a request to the store.
         boolean canFailOver = fails
                 && storeIsSound.getAsBoolean()
@@ -112,16 +126,20 @@ final class SlowWorkers {
                 ? comparison.ailmentOf(checkup, isMoving(member), peersOf(member))
                 : Optional.empty();
         probation.onCheckup(member.id(), ailment.isEmpty(), context.nanos());
-        if (ailment.isEmpty() || presence.onProbation) {
+        if (ailment.isEmpty()) {
             return;
         }
-        if (member.role() == Role.SPARE && presence.strikes == STRIKES_THAT_LAST && report.stance() == Readiness.WARM) {
+        if (presence.onProbation) {
+            budget.onStillSlow(member.id(), context.nanos());
+        } else if (member.role() == Role.SPARE
+                && presence.strikes == STRIKES_THAT_LAST
+                && report.stance() == Readiness.WARM) {
             LOG.warn(
                     "{} is given no ranges, since {}: {}",
                     member.id(),
                     ailment.get().words(),
                     checkup);
-            probation.begin(member.id(), ailment.get(), context.nanos());
+            probation.begin(member.id(), ailment.get(), costOf(member), context.nanos());
         } else if (member.role() == Role.ACTIVE && canFailOver && wouldGain(member, checkup, ailment.get())) {
             leave(member, checkup, ailment.get());
         }
@@ -130,17 +148,44 @@ final class SlowWorkers {
     private boolean hasRoom() {
         long percent = context.settings().slowWorkersPercent();
         return percent > 0
-                && probation.count(context.nanos())
+                && Stream.concat(probation.serving(context.nanos()), budget.open())
+                                .distinct()
+                                .count()
                         < Math.max(1, state.members().size() * percent / 100);
     }
 
     private boolean wouldGain(Member member, Checkup checkup, Ailment ailment) {
-        long lateMillis = context.settings().failureTimeout().toMillis() / 4
-                + context.settings().commitInterval().toMillis();
-        return checkup.waitMillis() >= lateMillis
-                && PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis
+        return checkup.waitMillis() >= lateMillis()
+                && roster.of(member.term()).harm >= budget.price() * (isMoving(member) ? PRICE_IN_A_MOVE : 1)
+                && PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis()
                 && hasRelief(member, checkup)
-                && !cameWithItsRanges(member, ailment);
+                && !budget.cameWithItsRanges(member.id(), rangesOf(member), ailment.part());
+    }
+
+    private double harmIn(Member member, Checkup checkup) {
+        return costOf(member)
+                .harmOf(
+                        TimeUnit.MILLISECONDS.toNanos(checkup.waitMillis() - lateMillis()),
+                        context.settings().heartbeatInterval().toNanos());
+    }
+
+    private FailoverCost costOf(Member member) {
+        return FailoverCost.of(roster.reportOf(member.term()), context.settings());
+    }
+
+    private long lateMillis() {
+        return context.settings().failureTimeout().toMillis() / 4
+                + context.settings().commitInterval().toMillis();
+    }
+
+    private boolean isWell(Range range) {
+        return state.overlapping(range)
+                .filter(EpochState::isCurrent)
+                .allMatch(epoch -> roster.hasLanded(epoch)
+                        && state.findMember(epoch.owner())
+                                .flatMap(this::checkupOf)
+                                .filter(checkup -> checkup.waitMillis() < lateMillis())
+                                .isPresent());
     }
 
     /** Workers that have their own load take on more only once the objective is missed. */
@@ -153,22 +198,11 @@ final class SlowWorkers {
                 .anyMatch(other -> roster.canTakeRanges(other) && roster.of(other.term()).strikes < STRIKES_TO_ACT);
     }
 
-    /** If the same ranges make one machine after another slow, the machines are not at fault. */
-    private boolean cameWithItsRanges(Member member, Ailment ailment) {
-        taken.removeIf(earlier -> context.nanos() - earlier.nanos() > RANGES_REMEMBERED_NANOS);
-        List<Range> own = rangesOf(member);
-        return taken.stream()
-                .filter(earlier ->
-                        earlier.part() == ailment.part() && !earlier.from().equals(member.id()))
-                .flatMap(earlier -> earlier.ranges().stream())
-                .anyMatch(range -> own.stream().anyMatch(range::overlaps));
-    }
-
     private void leave(Member member, Checkup checkup, Ailment ailment) {
         LOG.warn("{} is slower than its peers: {}", member.id(), checkup);
         context.ports().witness().saw(CoverageMark.SLOW_WORKER_FENCED);
-        taken.add(new Taken(member.id(), rangesOf(member), ailment.part(), context.nanos()));
-        probation.begin(member.id(), ailment, context.nanos());
+        budget.add(member.id(), rangesOf(member), ailment.part(), context.nanos());
+        probation.begin(member.id(), ailment, costOf(member), context.nanos());
         fence.accept(member, "its events are late, and " + ailment.words());
     }
 
