@@ -112,7 +112,8 @@ final class HeartbeatBuilder {
         long unpublishedNanos = workshop.committer().unpublishedNanos();
         return ranges.stream()
                 .flatMap(range -> range.whileOpen().stream())
-                .mapToLong(range -> Math.max(inTurn(range.oldestEventNanos(now), unpublishedNanos), range.unreadNanos(now)))
+                .mapToLong(range ->
+                        Math.max(inTurn(range.oldestEventNanos(now), unpublishedNanos), range.unreadNanos(now)))
                 .max()
                 .orElse(0);
     }

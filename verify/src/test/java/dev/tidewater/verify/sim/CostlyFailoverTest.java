@@ -24,7 +24,7 @@ class CostlyFailoverTest extends StagedFleet {
 
     @BeforeEach
     void start() {
-        startUnderLoad(3, 1);
+        startUnderLoad(3, 2);
         original.addAll(activeWorkers());
         assertThat(status().workers().stream()
                         .flatMap(worker -> worker.ranges().stream())
@@ -57,12 +57,15 @@ class CostlyFailoverTest extends StagedFleet {
     @Test
     void aNewOwnerWhoseDiskAndLinkAreSwampedForAWhileKeepsWhatItHasCopied() {
         Machine busy = growByOne();
-        List<Runnable> cures = List.of(busy.disk().slowDown(2_000 * MILLIS), SlowMachine.LATE_LINK.afflict(world, busy));
-        world.timeline().runFor(2_500 * MILLIS);
+        Runnable drain = busy.disk().slowDown(2_000 * MILLIS);
+        world.timeline().runFor(300 * MILLIS);
+        Runnable reconnect = SlowMachine.ONE_BROKER_UNREACHABLE.afflict(world, busy);
+        world.timeline().runFor(2_200 * MILLIS);
         assertThat(status().plan().movingRanges()).isPositive();
-        cures.forEach(Runnable::run);
+        drain.run();
+        reconnect.run();
 
-        assertThat(takeLongestWaitMillis()).isGreaterThan(1_000);
+        assertThat(takeLongestWaitMillis()).isGreaterThan(2_000);
         assertNobodyWasFenced();
     }
 
@@ -118,7 +121,7 @@ class CostlyFailoverTest extends StagedFleet {
 
     private void assertNobodyWasFenced() {
         pass(10);
-        assertThat(newestTerm()).isEqualTo(4);
+        assertThat(newestTerm()).isEqualTo(5);
         assertEveryEventIsAnswered();
     }
 }
