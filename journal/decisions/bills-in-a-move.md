@@ -52,7 +52,8 @@ For 135 KB of cells like the plain job's, on one thread:
 | zstd, level 1 | 0.50 | 2.0 to 3.0 | 0.5 to 1.0 | 10.5 |
 | **a shuffle by the cells' length, then LZ4** | 0.50 | 0.7 to 1.2 | 0.4 to 0.7 | 9 |
 
-It runs on the engine's thread, so its own cost decided. On a network that costs 1 ns a byte it gains no processor time, and still halves what the link carries.
+For all that events wait for it runs on the engine's thread, so its own cost decided. Other pieces of files are packed and unpacked by tasks:
+on separate machines they had taken 47% of a source's engine thread in a calm move. On a network that costs 1 ns a byte it gains no processor time, and still halves what the link carries.
 Cells of varying length get plain LZ4.
 
 ## When yielding is in vain

@@ -5,15 +5,15 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Network.Lane;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.storage.cell.PackedKey;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.wire.MalformedException;
-import dev.tidewater.engine.wire.ShuffleCompressor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,21 +50,24 @@ public final class RpcEndpoint implements Network.Listener {
      */
     private static final int FETCH_EXTENSIONS = 8;
 
-    /** What {@link Network#send} takes. */
-    private static final int MOST_MESSAGE_BYTES = 32 << 20;
+    /** A smaller piece of a file is packed in about the time that handing it to another thread would take. */
+    private static final int LARGE_PIECE_BYTES = 32 << 10;
 
     private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
 
-    private record Pending(Address peer, Consumer<Result<Response>> then) {}
+    private record Pending(Address peer, Request request, Consumer<Result<Response>> then) {}
 
     private final Loop loop;
     private final Network network;
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final Map<Address, Long> lastReplyNanos = new HashMap<>();
-    private final ShuffleCompressor compressor = new ShuffleCompressor();
+    private final ReplyCodec replies = new ReplyCodec();
     private Handler handler = new Handler() {};
     private long nextId;
-    private boolean compressesState;
+
+    /** Null while some node may not read compressed state. */
+    private @Nullable Tasks compressing;
+
     private volatile Optional<JobId> job = Optional.empty();
     private long nextWarningNanos = Long.MIN_VALUE;
     private volatile @Nullable Consumer<Message> eavesdropper;
@@ -94,9 +97,12 @@ public final class RpcEndpoint implements Network.Listener {
         handler = newHandler;
     }
 
-    /** Says whether every node of the job has {@link Feature#COMPRESSED_STATE}. */
-    public void compressState(boolean isAllowed) {
-        compressesState = isAllowed;
+    /**
+     * For when every node of the job has {@link Feature#COMPRESSED_STATE}. The pieces of files that no event waits for are packed
+     * and unpacked by tasks.
+     */
+    public void compressState(Optional<Tasks> tasks) {
+        compressing = tasks.orElse(null);
     }
 
     /** For when the loop is stuck: from now on, urgent messages are also shown to this as they arrive, on any thread. */
@@ -122,6 +128,7 @@ public final class RpcEndpoint implements Network.Listener {
                 id,
                 new Pending(
                         peer,
+                        request,
                         result -> then.accept(
                                 switch (result) {
                                     case Result.Ok<Response>(Response.Declined(String reason)) ->
@@ -151,16 +158,44 @@ public final class RpcEndpoint implements Network.Listener {
 
     @Override
     public void onMessage(byte[] bytes) {
-        Message message;
-        try {
-            message = Message.FORMAT.decode(bytes);
-            if (message instanceof Message.Reply(long _, Response.Compressed(byte[] reply))) {
-                message = Message.FORMAT.decode(compressor.decompress(reply));
-            }
-        } catch (MalformedException e) {
-            LOG.warn("Dropped a message: {}", e.getMessage());
+        ifSound(() -> Message.FORMAT.decode(bytes)).ifPresent(this::unpack);
+    }
+
+    private void unpack(Message packed) {
+        boolean isBackgroundWork = packed instanceof Message.Reply(long id, Response.Compressed reply)
+                && pending.get(id) instanceof Pending call
+                && isBackgroundWork(call.request(), reply);
+        perform(isBackgroundWork, () -> ifSound(() -> replies.unpack(packed)), message -> message.ifPresent(this::act));
+    }
+
+    private static boolean isBackgroundWork(Request request, Response response) {
+        return request instanceof Request.ReadRun read
+                && !read.awaited()
+                && ReplyCodec.payloadBytesOf(response) >= LARGE_PIECE_BYTES;
+    }
+
+    private <T> void perform(boolean isBackgroundWork, Supplier<T> work, Consumer<T> then) {
+        if (!isBackgroundWork || compressing == null) {
+            then.accept(work.get());
             return;
         }
+        compressing.submit(Tasks.Kind.UPKEEP, work::get, result -> {
+            if (result instanceof Result.Ok<T>(T done)) {
+                then.accept(done);
+            }
+        });
+    }
+
+    private static Optional<Message> ifSound(Supplier<Message> decoding) {
+        try {
+            return Optional.of(decoding.get());
+        } catch (MalformedException e) {
+            LOG.warn("Dropped a message: {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private void act(Message message) {
         Optional<String> objection = message.sender().flatMap(handler::objectionTo);
         if (objection.isPresent()) {
             turnAway(message, "the controller at " + address() + " " + objection.get());
@@ -186,11 +221,7 @@ public final class RpcEndpoint implements Network.Listener {
     public void onArrival(byte[] bytes) {
         Consumer<Message> listener = eavesdropper;
         if (listener != null) {
-            try {
-                listener.accept(Message.FORMAT.decode(bytes));
-            } catch (MalformedException e) {
-                LOG.warn("Dropped a message: {}", e.getMessage());
-            }
+            ifSound(() -> Message.FORMAT.decode(bytes)).ifPresent(listener);
         }
     }
 
@@ -216,28 +247,11 @@ public final class RpcEndpoint implements Network.Listener {
             case Response.Value(ReadAnswer answer) when answer.bytes() > ReadAnswer.SMALL_BYTES -> Lane.BULK;
             default -> Lane.URGENT;
         };
-        int payloadBytes = switch (response) {
-            case Response.Bytes piece -> piece.bytes().length;
-            case Response.Pages pages -> PackedKey.bytesOf(pages.packedKeys());
-            case Response.WorkingSet keys -> PackedKey.bytesOf(keys.packedKeys());
-            case Response.Value(ReadAnswer answer) -> answer.bytes();
-            default -> 0;
-        };
-        byte[] message = Message.FORMAT.encode(new Message.Reply(call.id(), response), payloadBytes);
-        if (message.length > MOST_MESSAGE_BYTES) {
-            reply(call, new Response.Declined(ReadAnswer.TOO_LARGE + "it has " + message.length + " bytes"));
-        } else {
-            boolean isState = call.request() instanceof Request.OfSource;
-            network.send(call.caller(), lane, isState && compressesState ? compressed(call, message) : message);
-        }
-    }
-
-    private byte[] compressed(Message.Call call, byte[] reply) {
-        return compressor
-                .compress(reply)
-                .map(bytes -> Message.FORMAT.encode(
-                        new Message.Reply(call.id(), new Response.Compressed(bytes)), bytes.length))
-                .orElse(reply);
+        boolean compresses = call.request() instanceof Request.OfSource && compressing != null;
+        perform(
+                isBackgroundWork(call.request(), response),
+                () -> replies.encode(call.id(), response, compresses),
+                message -> network.send(call.caller(), lane, message));
     }
 
     private void onTimeout(long id, Duration timeout, int extensions) {

@@ -380,7 +380,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         if (facilities.features().has(Feature.ZSTD)) {
             ports.log().allowZstd();
         }
-        facilities.exchange().compressState(facilities.features().has(Feature.COMPRESSED_STATE));
+        facilities
+                .exchange()
+                .compressState(Optional.of(ports.tasks())
+                        .filter(_ -> facilities.features().has(Feature.COMPRESSED_STATE)));
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());
