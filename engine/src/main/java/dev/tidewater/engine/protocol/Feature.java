@@ -70,6 +70,9 @@ public enum Feature {
     /** An earlier owner compresses the state that it sends. */
     COMPRESSED_STATE(1),
 
+    /** An earlier owner says when its own events are late, so that its files are taken from the store. */
+    BUSY_SOURCES(1),
+
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),
 

@@ -37,9 +37,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 
 /**
- * A job with one partition whose keys each have a map, on workers that are a long round trip apart. Files move slowly, so a range that
+ * A job with one partition whose keys each have a map, on workers that are a long round trip apart. At a low fixed transfer rate, a range that
  * has moved stays unlanded for as long as a test likes. Every result is checked.
  */
 abstract class StagedMaps {
@@ -60,12 +61,17 @@ abstract class StagedMaps {
     int workingSetPieces;
     String lateWithWorkingSets = "";
 
+    /** How long an answer is on its way, where that is not as usual. */
+    ToLongFunction<Response> delayMillis = _ -> 0;
+
     private final Operator operator;
+    private final long failoverMillis;
     private final Map<String, Map<Long, Long>> maps = new HashMap<>();
     private final Map<String, Long> digests = new HashMap<>();
     private final Deque<Long> expected = new ArrayDeque<>();
 
     StagedMaps(Settings settings) {
+        failoverMillis = settings.transferBytesPerSecond() > 0 ? 600_000 : 20_000;
         Scenario scenario = Scenario.ofFleet(1, settings);
         Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .keeping(DIGEST, MAP)
@@ -104,7 +110,7 @@ abstract class StagedMaps {
         runMillis(45_000);
         Machine first = owner();
         first.kill();
-        runMillis(600_000);
+        runMillis(failoverMillis);
         pageSenders.clear();
         pageBytes = 0;
     }
@@ -120,6 +126,10 @@ abstract class StagedMaps {
                 .filter(machine -> machine.workerId().equals(id))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    boolean hasLanded() {
+        return operator.status().orElseThrow().plan().finished();
     }
 
     /** Returns the old owner, once the new one is at work. */
@@ -202,7 +212,10 @@ abstract class StagedMaps {
                     ? compressor.decompress(it.reply())
                     : message;
             Response response = Message.FORMAT.decode(plain) instanceof Message.Reply reply ? reply.response() : null;
-            if (response instanceof Response.Pages) {
+            long lateNanos = response == null ? 0 : delayMillis.applyAsLong(response) * Timeline.MILLIS;
+            if (lateNanos > 0) {
+                ports.loop().schedule(lateNanos, () -> ports.network().send(peer, lane, message));
+            } else if (response instanceof Response.Pages) {
                 pageSenders.add(machine.host());
                 pageBytes += plain.length;
                 ports.loop()

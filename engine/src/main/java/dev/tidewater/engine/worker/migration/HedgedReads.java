@@ -14,6 +14,9 @@ import java.util.Deque;
  * cost nothing once the source has answered.
  *
  * <p>A miss that has yet to be sent is read only while no answers come at all. Otherwise its source is merely busy.
+ *
+ * <p>A source that is slow but steady earns more patience, and its answers stop the doubling. Neither holds while events are so late that
+ * they {@linkplain #press press}, or it would set the range's speed for as long as it trickled.
  */
 final class HedgedReads {
     private static final long LOOK_NANOS = 20_000_000;
@@ -41,6 +44,7 @@ final class HedgedReads {
     private long lastAnswerLook;
     private boolean isLookDue;
     private boolean closed;
+    private boolean isPressed;
     private int reads;
     private int maxReads = MIN_READS;
 
@@ -63,8 +67,12 @@ final class HedgedReads {
     /** A source that answers is only busy. Many reads of the store would then take the processor time that events are short of. */
     void onAnsweredAfter(long nanos) {
         lastAnswerLook = looks;
-        maxReads = MIN_READS;
+        maxReads = isPressed ? maxReads : MIN_READS;
         usualAnswerNanos += (Math.min(nanos, MAX_LOOKS * LOOK_NANOS) - usualAnswerNanos) / 8;
+    }
+
+    void press(boolean pressed) {
+        isPressed = pressed;
     }
 
     /** For a miss that no source is going to answer soon. */
@@ -97,7 +105,8 @@ final class HedgedReads {
         looks++;
         overdue.removeIf(miss -> !miss.isOpen());
         maxReads = overdue.isEmpty() ? MIN_READS : Math.min(2 * maxReads, MAX_READS);
-        int patience = Math.clamp(USUAL_ANSWERS_TO_WAIT * usualAnswerNanos / LOOK_NANOS, MIN_LOOKS, MAX_LOOKS);
+        int patience = Math.clamp(
+                USUAL_ANSWERS_TO_WAIT * usualAnswerNanos / LOOK_NANOS, MIN_LOOKS, isPressed ? MIN_LOOKS : MAX_LOOKS);
         while (!watched.isEmpty()
                 && (!watched.element().miss().isOpen()
                         || looks - watched.element().sinceLook() >= patience)) {

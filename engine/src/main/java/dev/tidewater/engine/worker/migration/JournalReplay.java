@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ public final class JournalReplay {
     private record Want(
             Span span,
             SpanBudget.@Nullable Account account,
+            BooleanSupplier isWanted,
             List<byte[]> sections,
             Consumer<List<byte[]>> then,
             Runnable ifGone) {
@@ -42,7 +44,7 @@ public final class JournalReplay {
         }
 
         boolean isGivenUp() {
-            return account != null && !account.isOpen();
+            return !isWanted.getAsBoolean() || (account != null && !account.isOpen());
         }
 
         boolean mayGrow() {
@@ -63,17 +65,22 @@ public final class JournalReplay {
 
     /** Answers with the span's sections, oldest first; or never, if the span is garbage and the asker out of date. */
     public void read(Span span, Consumer<List<byte[]>> then) {
-        read(span, null, then, () -> {});
+        read(span, null, () -> true, then, () -> {});
     }
 
-    /** The same, within a budget. Once the account is closed, there may be no answer. It says if the span has been trimmed. */
-    void read(Span span, SpanBudget.@Nullable Account account, Consumer<List<byte[]>> then, Runnable ifGone) {
+    /** The same, within a budget. Once the account is closed or the span is not wanted, there may be no answer. It says if the span has been trimmed. */
+    void read(
+            Span span,
+            SpanBudget.@Nullable Account account,
+            BooleanSupplier isWanted,
+            Consumer<List<byte[]>> then,
+            Runnable ifGone) {
         gathering
                 .computeIfAbsent(span.term(), term -> {
                     ports.loop().schedule(0, () -> scan(Objects.requireNonNull(gathering.remove(term))));
                     return new ArrayList<>();
                 })
-                .add(new Want(span, account, new ArrayList<>(), then, ifGone));
+                .add(new Want(span, account, isWanted, new ArrayList<>(), then, ifGone));
     }
 
     /** Runs an action only if the journal answers, and has not been trimmed past any of these spans. */
@@ -129,7 +136,7 @@ public final class JournalReplay {
                         LOG.info("Gave up reading {} from {}, which has been trimmed", first, journal);
                         want.ifGone().run();
                     } else {
-                        read(want.span(), want.account(), want.then(), want.ifGone());
+                        read(want.span(), want.account(), want.isWanted(), want.then(), want.ifGone());
                     }
                 }
             }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
@@ -180,6 +181,11 @@ public final class MigrationSource {
                 && facilities.shelf().files().isLocal(read.layer());
     }
 
+    private boolean isBusy() {
+        return facilities.features().has(Feature.BUSY_SOURCES)
+                && facilities.pacer().isBusy();
+    }
+
     private void readRun(Request.ReadRun read, Consumer<Response> reply) {
         Ports ports = facilities.ports();
         ports.tasks()
@@ -190,7 +196,7 @@ public final class MigrationSource {
                                 switch (result) {
                                     case Result.Ok<byte[]>(byte[] bytes) ->
                                         new Response.Bytes(
-                                                bytes, facilities.pacer().leavesInMillis());
+                                                bytes, facilities.pacer().leavesInMillis(), isBusy());
                                     case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
                                 }));
     }

@@ -41,6 +41,9 @@ public final class MigrationThrottle {
     /** A piece that takes longer is waiting at a source that yields, and must not keep other sources from being asked. */
     private static final long MAX_FLIGHT_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** One window in which events are short of time is a pause or a burst. */
+    private static final int SHORT_WINDOWS_WHEN_BUSY = 3;
+
     /** @param rank as of the last tick */
     private record Turn(
             CopyRank rank, Supplier<CopyRank> rankNow, long serial, long sinceNanos, int bytes, Runnable action) {
@@ -63,6 +66,7 @@ public final class MigrationThrottle {
     private final MovePace pace;
     private final CommitDelay commits = new CommitDelay();
     private final TransferRate rate;
+    private final SourceRelief relief;
 
     /** Apart from the asks, or two nodes that asked each other for all that they may would never answer. */
     private final PriorityQueue<Turn> answers = new PriorityQueue<>(Turn.ORDER);
@@ -74,6 +78,7 @@ public final class MigrationThrottle {
     private long bytesLeft;
     private long storeReads;
     private long prefetchTurns;
+    private int shortWindows;
     private boolean scheduled;
     private long freeAtNanos;
     private long hurryUntilNanos;
@@ -88,6 +93,7 @@ public final class MigrationThrottle {
         this.window = new LoadWindow(loop);
         this.freeAtNanos = loop.nanos();
         this.hurryUntilNanos = loop.nanos();
+        this.relief = new SourceRelief(freeAtNanos);
     }
 
     public void onCommit(long latencyNanos) {
@@ -105,10 +111,28 @@ public final class MigrationThrottle {
         storeReads = total;
     }
 
-    /** Hears of an answer to this node's misses, and whether they had stood in a queue. */
+    /** Hears of an answer to this node's misses, and whether they had stood in a queue that the copy shares. */
     void onFetched(Response.Pages answer, boolean wasQueued) {
         onMissesAnswered(answer);
         window.onFetchEnded(wasQueued);
+    }
+
+    SourceRelief relief() {
+        return relief;
+    }
+
+    /** In a move's first seconds files are in no hurry, and a new owner has no time for a store's client. A fixed rate is meant to be kept to. */
+    boolean maySpareSources() {
+        return settings.transferBytesPerSecond() == 0 && pace.wanted() > 0;
+    }
+
+    boolean isBehindItsPace() {
+        return pace.isBehind();
+    }
+
+    /** Whether this node's own events have been short of time for more than a moment. */
+    boolean isBusy() {
+        return shortWindows >= SHORT_WINDOWS_WHEN_BUSY;
     }
 
     /** Hears of an answer to misses, whether this node gives it or gets it. */
@@ -134,12 +158,15 @@ public final class MigrationThrottle {
     public void tick(long bytesToMove, long commitInFlightNanos) {
         leavesAtNanos.ifPresent(pace::onSourceLeaving);
         bytesLeft = bytesToMove;
-        pace.update(bytesToMove, loop.nanos());
+        long nowNanos = loop.nanos();
+        pace.update(bytesToMove, nowNanos);
+        relief.tick(nowNanos);
         if (window.isOver()) {
             if (!commits.windowHasCommit() && commitInFlightNanos >= window.nanos()) {
                 commits.onCommit(commitInFlightNanos);
             }
             recentBytesPerSecond = (long) window.bytesPerSecond();
+            shortWindows = window.areEventsShortOfTime() ? shortWindows + 1 : 0;
             rate.endWindow(window, !asks.isEmpty() || !answers.isEmpty());
             window = new LoadWindow(loop);
         }

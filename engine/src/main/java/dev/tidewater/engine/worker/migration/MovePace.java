@@ -17,6 +17,7 @@ final class MovePace {
     private long moveBytes;
     private double wanted;
     private double required;
+    private boolean isBehind;
     private boolean sourceLeaves;
     private long sourceLeavesAtNanos;
 
@@ -43,6 +44,11 @@ final class MovePace {
         return required;
     }
 
+    /** Whether more is left than an even pace would have left. */
+    boolean isBehind() {
+        return isBehind;
+    }
+
     void onSourceLeaving(long atNanos) {
         sourceLeavesAtNanos = sourceLeaves ? Math.min(sourceLeavesAtNanos, atNanos) : atNanos;
         sourceLeaves = true;
@@ -52,6 +58,7 @@ final class MovePace {
         startNanos = isMoving() ? startNanos : nowNanos;
         sourceLeaves &= bytesLeft > 0 && nowNanos < sourceLeavesAtNanos;
         required = 0;
+        isBehind = false;
         if (bytesLeft == 0) {
             moveBytes = 0;
             wanted = 0;
@@ -63,6 +70,7 @@ final class MovePace {
             // It aims a little early, and never slows down again, or the last bytes would crawl.
             long nanosLeft = Math.max(1, startNanos + deadlineNanos - graceNanos() - nowNanos);
             wanted = Math.max(wanted, Math.min(most, bytesLeft * 1e9 / nanosLeft));
+            isBehind = (double) bytesLeft / moveBytes > (double) nanosLeft / (deadlineNanos - 2 * graceNanos());
         }
         if (sourceLeaves) {
             double needed = bytesLeft * 1e9 / (sourceLeavesAtNanos - nowNanos);

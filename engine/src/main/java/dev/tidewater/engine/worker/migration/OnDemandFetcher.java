@@ -70,6 +70,11 @@ final class OnDemandFetcher {
         misses.forEach(this::enqueue);
     }
 
+    /** See {@link HedgedReads#press}. */
+    void press(boolean pressed) {
+        hedges.press(pressed);
+    }
+
     /** Stops waiting for answers, because this disk has the pages by now. */
     void giveUp() {
         hedges.readAllNow();
@@ -129,7 +134,7 @@ final class OnDemandFetcher {
                 source.epoch(), misses.stream().map(miss -> miss.touch).toList());
         sources.askUrgently(source, request, Response.Pages.class, answer -> {
             if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
-                onAnswered(batch, answer.get(), loop.nanos() - sentNanos);
+                onAnswered(source, batch, answer.get(), loop.nanos() - sentNanos);
             } else {
                 facilities.ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
                 sources.avoid(source);
@@ -140,11 +145,15 @@ final class OnDemandFetcher {
         });
     }
 
-    private void onAnswered(Batch batch, Response.Pages answer, long tookNanos) {
+    private void onAnswered(Source source, Batch batch, Response.Pages answer, long tookNanos) {
         hedges.onAnsweredAfter(tookNanos);
         window.onAnswered(batch.expectedBytes, tookNanos);
         long waitedNanos = loop.nanos() - batch.misses.getLast().sinceNanos;
-        facilities.pacer().onFetched(answer, window.showsAQueue(waitedNanos));
+        boolean wasQueued = window.showsAQueue(waitedNanos);
+        MigrationThrottle pacer = facilities.pacer();
+        pacer.relief().onFetched(source.address(), wasQueued);
+        boolean sendsFiles = !(pacer.maySpareSources() && pacer.relief().isSpared(source.address()));
+        pacer.onFetched(answer, wasQueued && sendsFiles);
         for (int i = 0; i < batch.misses.size(); i++) {
             take(batch.misses.get(i), answer.packedKeys().get(i));
         }

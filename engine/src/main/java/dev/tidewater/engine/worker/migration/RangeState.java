@@ -60,6 +60,7 @@ public final class RangeState {
     private final SstCopy runs;
     private final Backoff readBackoff;
     private final OpenFetches openFetches = new OpenFetches();
+    private final Lateness lateness = new Lateness();
     private @Nullable SpanCopy spanCopy;
     private List<Runnable> parkedLoads = new ArrayList<>();
     private @Nullable Boolean awaitsWorkingSet;
@@ -128,7 +129,7 @@ public final class RangeState {
     }
 
     private Tasks.Kind kindOfFold() {
-        return isServed() ? Tasks.Kind.UPKEEP : Tasks.Kind.RECOVERY;
+        return isServed() && !lateness.isProlonged() ? Tasks.Kind.UPKEEP : Tasks.Kind.RECOVERY;
     }
 
     public RangeCache cache() {
@@ -201,16 +202,28 @@ public final class RangeState {
 
     /** Hears that the range's next event, which was read so long ago, is waiting for a miss. */
     public void onEventWaiting(long ageNanos) {
+        if (local || !facilities.pacer().isLateForState(ageNanos)) {
+            return;
+        }
+        lateness.onLate(ageNanos);
+        if (lateness.isProlonged()) {
+            workingSet.hedge();
+            if (spanCopy != null && !(workingSet.hasBriefs() && parkedLoads.isEmpty())) {
+                spanCopy.hedge();
+            }
+        }
         // A working set or a span that is on its way ends misses much sooner than the files would, and needs their
         // time.
         boolean onlyFilesHelp = workingSet.hasBriefs() && parkedLoads.isEmpty() && !isAboutToHaveWorkingSet();
-        if (!local && onlyFilesHelp && facilities.pacer().isLateForState(ageNanos)) {
+        if (onlyFilesHelp) {
             runs.hurry();
         }
     }
 
     /** Starts whatever background work is due. */
     public void tick() {
+        lateness.tick();
+        firstTouch.press(lateness.isProlonged());
         releaseSpansIfDone();
         if (local) {
             firstTouch.giveUp();

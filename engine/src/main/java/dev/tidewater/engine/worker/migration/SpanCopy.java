@@ -11,6 +11,7 @@ import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,13 +36,14 @@ final class SpanCopy {
     private final List<Span> spans;
     private final Saver saver;
     private final TreeMap<Integer, LsmMaintenance.Inherited> arrived = new TreeMap<>();
+    private final Set<Transfer> awaited = new LinkedHashSet<>();
 
     /** Whether some keys have several spans, because an earlier owner ended before it had saved those that it inherited. */
     private final boolean piled;
 
     private SpanBudget.Account account;
     private int begun;
-    private int awaited;
+
     private boolean replayed;
     private boolean complete;
     private boolean frozen;
@@ -84,6 +86,11 @@ final class SpanCopy {
         return replayed ? large || !complete : large && uploadsFail.getAsBoolean();
     }
 
+    /** Reads the spans that are on their way from the journal as well, since no miss can go to the store without them. */
+    void hedge() {
+        awaited.forEach(Transfer::replay);
+    }
+
     void freeze() {
         frozen = true;
         account.freeze();
@@ -113,8 +120,8 @@ final class SpanCopy {
                 && !continuesAny(spans.get(begun), spans.subList(first, begun))) {
             terms.add(spans.get(begun++).term());
         }
-        awaited = begun - first;
-        IntStream.range(first, begun).forEach(index -> bring(index, spans.get(index)));
+        IntStream.range(first, begun).mapToObj(Transfer::new).forEach(awaited::add);
+        List.copyOf(awaited).forEach(Transfer::start);
     }
 
     /** After going back, one epoch can have left any number of spans. */
@@ -146,51 +153,91 @@ final class SpanCopy {
         }
     }
 
-    private void bring(int index, Span span) {
-        Consumer<List<byte[]>> arrive = sections -> {
+    /** One span on its way. It may come from both its owner and the journal, and the first to have given all of it counts. */
+    private final class Transfer {
+        private final int index;
+        private final Span span;
+        private boolean readsJournal;
+        private boolean hasSource = true;
+
+        Transfer(int index) {
+            this.index = index;
+            this.span = spans.get(index);
+        }
+
+        void start() {
+            sources.usable()
+                    .filter(source -> source.epoch().equals(span.epoch()))
+                    .findFirst()
+                    .ifPresentOrElse(source -> pull(source, span.firstCommit(), new ArrayList<>()), this::onNoSource);
+        }
+
+        private boolean isAwaited() {
+            return awaited.contains(this);
+        }
+
+        private void pull(Source source, long fromCommit, List<byte[]> sections) {
+            if (!isAwaited()) {
+                return;
+            }
+            if (!account.mayGrow()) {
+                if (account.isOpen()) {
+                    account.afterNextClosing(() -> pull(source, fromCommit, sections));
+                }
+                return;
+            }
+            Request.ReadSpan request = new Request.ReadSpan(span, fromCommit);
+            sources.askPaced(CopyRank.SPANS, source, request, Response.Sections.class, answer -> {
+                if (isAwaited()) {
+                    answer.ifPresentOrElse(piece -> onPiece(source, piece, sections), this::onNoSource);
+                }
+            });
+        }
+
+        private void onPiece(Source source, Response.Sections piece, List<byte[]> sections) {
+            sections.addAll(piece.sections());
+            piece.sections().forEach(account::add);
+            if (piece.nextCommit() > span.lastCommit()) {
+                arrive(sections);
+            } else {
+                pull(source, piece.nextCommit(), sections);
+            }
+        }
+
+        private void onNoSource() {
+            hasSource = false;
+            replayed = true;
+            replay();
+        }
+
+        /** Not paced: events are waiting for this. */
+        void replay() {
+            if (!readsJournal) {
+                readsJournal = true;
+                facilities.ports().witness().saw(CoverageMark.SPAN_READ_FROM_JOURNAL);
+                facilities.tally().twinReads++;
+                facilities.replay().read(span, account, this::isAwaited, this::arrive, this::onTrimmed);
+            }
+        }
+
+        private void onTrimmed() {
+            if (hasSource) {
+                readsJournal = false;
+            } else {
+                release();
+            }
+        }
+
+        private void arrive(List<byte[]> sections) {
+            if (!awaited.remove(this)) {
+                return;
+            }
             facilities.tally().movedBytes +=
                     sections.stream().mapToLong(section -> section.length).sum();
             arrived.put(index, new LsmMaintenance.Inherited(span.slice(), sections));
-            if (--awaited == 0) {
+            if (awaited.isEmpty()) {
                 onAllArrived();
             }
-        };
-        sources.usable()
-                .filter(source -> source.epoch().equals(span.epoch()))
-                .findFirst()
-                .ifPresentOrElse(
-                        source -> pull(source, span, span.firstCommit(), new ArrayList<>(), arrive),
-                        () -> replay(span, arrive));
-    }
-
-    private void pull(Source source, Span span, long fromCommit, List<byte[]> sections, Consumer<List<byte[]>> arrive) {
-        if (!account.mayGrow()) {
-            if (account.isOpen()) {
-                account.afterNextClosing(() -> pull(source, span, fromCommit, sections, arrive));
-            }
-            return;
         }
-        Request.ReadSpan request = new Request.ReadSpan(span, fromCommit);
-        sources.askPaced(CopyRank.SPANS, source, request, Response.Sections.class, answer -> {
-            if (answer.isEmpty()) {
-                replay(span, arrive);
-                return;
-            }
-            sections.addAll(answer.get().sections());
-            answer.get().sections().forEach(account::add);
-            if (answer.get().nextCommit() > span.lastCommit()) {
-                arrive.accept(sections);
-            } else {
-                pull(source, span, answer.get().nextCommit(), sections, arrive);
-            }
-        });
-    }
-
-    /** Not paced: with no source, events are waiting for this. */
-    private void replay(Span span, Consumer<List<byte[]>> arrive) {
-        facilities.ports().witness().saw(CoverageMark.SPAN_READ_FROM_JOURNAL);
-        facilities.tally().twinReads++;
-        replayed = true;
-        facilities.replay().read(span, account, arrive, this::release);
     }
 }

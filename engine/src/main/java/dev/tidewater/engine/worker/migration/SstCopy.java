@@ -7,8 +7,6 @@ import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Grant.Source;
-import dev.tidewater.engine.protocol.Request;
-import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstFiles.CopyPlan;
@@ -32,7 +30,7 @@ import java.util.stream.Stream;
 
 /**
  * Copies to this disk the runs of a lineage that it lacks, values first and newest first, and of each only the pieces that the range
- * needs. Every piece comes from an earlier owner if one will give it, and from the store if not, unless the disk has it intact already. The same work replaces
+ * needs. Every piece comes from an earlier owner if one will give it and is not {@linkplain SourceRelief spared}, and from the store if not, unless the disk has it intact already. The same work replaces
  * a local file that has turned out to be damaged.
  */
 final class SstCopy {
@@ -97,6 +95,7 @@ final class SstCopy {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
         }
+        List.copyOf(current).forEach(copy -> copy.route.takeBackOverdue(isAwaited()));
         while (!stopped && (hasAskedForAll() || isAboutToHaveWorkingSet())) {
             Optional<SstView> next = missing()
                     .filter(layer ->
@@ -190,8 +189,7 @@ final class SstCopy {
         private final SstView layer;
         private final String name;
 
-        /** Those that have said that they lack this layer, or whose copy of its root was damaged. */
-        private final Set<Source> lacking = new HashSet<>();
+        private final LayerRoute route;
 
         private final Deque<Extent> toCopy = new ArrayDeque<>();
         private CopiedPrefix prefix = new CopiedPrefix(CopyPlan.NONE);
@@ -205,6 +203,8 @@ final class SstCopy {
         LayerCopy(SstView layer) {
             this.layer = layer;
             this.name = layer.run().name();
+            this.route = new LayerRoute(
+                    facilities, sources, layer, () -> copied.contains(layer), () -> restore.awaits(layer));
         }
 
         void start() {
@@ -303,7 +303,7 @@ final class SstCopy {
                     end();
                     return;
                 }
-                holder().ifPresentOrElse(source -> fromSource(source, piece, sequel, answered), () -> {
+                route.source().ifPresentOrElse(source -> fromSource(source, piece, sequel, answered), () -> {
                     // Most of a store's delay is its own, so its pieces say little about any queue.
                     answered.run();
                     fromStore(piece, sequel);
@@ -327,32 +327,19 @@ final class SstCopy {
         private boolean isLostWorkingSet() {
             long snapshotBytes = facilities.settings().snapshotJournalBytes();
             long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
-            return holder().isEmpty() && (allAwaited || layer.bytes() <= mostBytes || restore.awaits(layer));
-        }
-
-        private Optional<Source> holder() {
-            return sources.usable()
-                    .filter(source -> !lacking.contains(source) && !copied.contains(layer))
-                    .findFirst();
+            return (!route.hasHolder() && (allAwaited || layer.bytes() <= mostBytes))
+                    || (route.source().isEmpty() && restore.awaits(layer));
         }
 
         private void fromSource(Source source, Extent piece, Sequel sequel, Runnable answered) {
-            Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length(), isAwaited());
-            sources.askInBulk(source, request, Response.Bytes.class, answered, answer -> {
-                answer.flatMap(Response.Bytes::leavesInMillis).ifPresent(facilities.pacer()::onSourceLeaving);
-                if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
-                    // Another copy may be good, and there is no reason to wait before asking for it.
-                    write(piece, sequel, () -> answer.get().bytes(), why -> {
-                        lacking.add(source);
-                        attempt(piece, sequel);
-                    });
-                    return;
-                }
-                if (sources.usable().anyMatch(source::equals)) {
-                    lacking.add(source);
-                }
-                attempt(piece, sequel);
-            });
+            Runnable again = () -> attempt(piece, sequel);
+            // Another copy may be good, and there is no reason to wait before asking for it.
+            Consumer<String> onBadCopy = _ -> {
+                route.passOver(source);
+                again.run();
+            };
+            route.ask(
+                    source, piece, isAwaited(), answered, bytes -> write(piece, sequel, () -> bytes, onBadCopy), again);
         }
 
         private void fromStore(Extent piece, Sequel sequel) {
@@ -361,9 +348,14 @@ final class SstCopy {
             facilities.tally().twinReads++;
             ObjectStore store = facilities.ports().store();
             SstVerifier.Copy stored = isLostWorkingSet() ? store::read : store::readInBulk;
+            boolean standsIn = route.hasHolder();
             write(piece, sequel, () -> stored.read(name, piece.position(), piece.length()), why -> {
-                lacking.clear();
-                backoff.retry(why, () -> attempt(piece, sequel));
+                route.onStoreFailed();
+                if (standsIn) {
+                    attempt(piece, sequel);
+                } else {
+                    backoff.retry(why, () -> attempt(piece, sequel));
+                }
             });
         }
 
@@ -411,9 +403,9 @@ final class SstCopy {
         }
 
         private void copyMore() {
-            int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
+            int most = route.source().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
-                copy(holder().isPresent() ? toCopy.removeFirst() : nextForStore(), bytes -> CopyPlan.NONE);
+                copy(route.source().isPresent() ? toCopy.removeFirst() : nextForStore(), bytes -> CopyPlan.NONE);
             }
             if (inFlight == 0) {
                 finish();

@@ -47,6 +47,7 @@ final class WorkingSetCopy {
     private int running;
     private boolean stopped;
     private boolean failed;
+    private boolean isOverdue;
     private boolean lacksKeys;
 
     WorkingSetCopy(TermContext facilities, PreviousOwners sources, Ancestry ancestry, Slice slice, RangeCache cache) {
@@ -81,9 +82,18 @@ final class WorkingSetCopy {
         return pass == Pass.REST || isDone();
     }
 
-    /** Whether some of the range's keys have no old owner that would send their pages. */
-    boolean hasFailed() {
-        return failed;
+    /** Says that events have long been waiting for the briefs, so that the saved working set comes from the store as after a failover. */
+    void hedge() {
+        if (!hasBriefs()) {
+            isOverdue = true;
+            facilities.pacer().hurryLostWorkingSets();
+            sources.usable().forEach(source -> facilities.pacer().relief().spare(source.address()));
+        }
+    }
+
+    /** Whether some of the range's keys have no old owner that would send their pages in good time. */
+    boolean needsSavedCopy() {
+        return failed || (isOverdue && !hasBriefs());
     }
 
     /** Whether earlier owners may have keys in memory that this epoch has not. */

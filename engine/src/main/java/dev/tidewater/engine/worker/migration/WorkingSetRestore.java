@@ -12,7 +12,7 @@ import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.util.List;
 
 /**
- * Fills the cache from the saved working set, when no earlier owner is there to send its own. It starts once the few small runs
+ * Fills the cache from the saved working set, when no earlier owner sends its own in good time. It starts once the few small runs
  * that this takes are on the disk. It is only a help, so it ends at the first failure.
  */
 final class WorkingSetRestore {
@@ -48,7 +48,7 @@ final class WorkingSetRestore {
     }
 
     private List<SstView> awaitedLayers() {
-        if (phase != Phase.WAITING || !copy.hasFailed()) {
+        if (phase != Phase.WAITING || !copy.needsSavedCopy()) {
             return List.of();
         }
         List<SstView> layers = WorkingSetScan.layersOf(lineage.readableLayers());

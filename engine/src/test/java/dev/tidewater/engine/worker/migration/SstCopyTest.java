@@ -70,6 +70,44 @@ class SstCopyTest implements Tasks, Network {
     private RangeManifest lineage;
     private long landedAt;
     private int failedTasks;
+    private boolean isSourceBusy;
+
+    @Test
+    void aSourceThatSaysItIsBusyIsSparedTheRestOfAFile() throws IOException {
+        isSourceBusy = true;
+
+        finishAfterTheFirstSeconds(copyOf(SstView.of(runOfManyKeys()), 1));
+
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(facilities.tally().twinReads).isPositive();
+    }
+
+    @Test
+    void aBusySourceStillSendsWhatTheStoreFailsToGive() throws IOException {
+        isSourceBusy = true;
+        SstCopy copy = copyOf(SstView.of(runOfManyKeys()), 1);
+        store.delete("run");
+
+        finishAfterTheFirstSeconds(copy);
+
+        assertThat(failedTasks).isPositive();
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(copy.problem()).isEmpty();
+    }
+
+    @Test
+    void aSourceIsSparedForAWhileOnceFetchesHaveStoodInItsQueueForLong() {
+        SourceRelief relief = new SourceRelief(0);
+        Address source = new Address("old:1");
+        for (int tick = 0; tick < 20; tick++) {
+            relief.tick(Duration.ofMillis(50L * tick).toNanos());
+            relief.onFetched(source, tick % 4 != 3 || tick > 11);
+            assertThat(relief.isSpared(source)).isEqualTo(tick >= 16);
+        }
+
+        relief.tick(Duration.ofSeconds(4).toNanos());
+        assertThat(relief.isSpared(source)).isFalse();
+    }
 
     @Test
     void aRunThatArrivedDamagedIsCopiedAgainFromTheStoreAndNotFromItsSource() throws IOException {
@@ -314,6 +352,13 @@ class SstCopyTest implements Tasks, Network {
         return new SstView(run, Slice.ALL);
     }
 
+    private void finishAfterTheFirstSeconds(SstCopy copy) {
+        facilities.pacer().tick(copy.bytesLeft(), 0);
+        loop.runFor(Duration.ofSeconds(15).toNanos());
+        facilities.pacer().tick(copy.bytesLeft(), 0);
+        finish(copy);
+    }
+
     private void finish(SstCopy copy) {
         copy.resume();
         for (boolean landed = lineage.isLocal(); loop.runNext(); landed = lineage.isLocal()) {
@@ -328,7 +373,8 @@ class SstCopyTest implements Tasks, Network {
         this.<Response>submit(
                 Kind.UPKEEP,
                 () -> held.get(peer).covers(read.layer().slice())
-                        ? new Response.Bytes(sourceDisk.read("run", read.position(), read.length()), Optional.empty())
+                        ? new Response.Bytes(
+                                sourceDisk.read("run", read.position(), read.length()), Optional.empty(), isSourceBusy)
                         : new Response.Declined("no copy"),
                 result -> listener.onMessage(
                         Message.FORMAT.encode(new Message.Reply(call.id(), ((Result.Ok<Response>) result).value()))));

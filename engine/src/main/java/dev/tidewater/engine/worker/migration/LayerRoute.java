@@ -1,0 +1,120 @@
+package dev.tidewater.engine.worker.migration;
+
+import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.storage.sst.SstFiles.Extent;
+import dev.tidewater.engine.storage.sst.SstView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Decides whether the next piece of one layer comes from an earlier owner or from the store, and asks the earlier owners. */
+final class LayerRoute {
+    /** A source that keeps a piece waiting for this long is yielding to its own events, or cannot be reached. */
+    private static final long OVERDUE_NANOS = Duration.ofMillis(300).toNanos();
+
+    private record Asked(Source source, long sinceNanos, Runnable again) {}
+
+    private final MigrationThrottle pacer;
+    private final SourceRelief relief;
+    private final PreviousOwners sources;
+    private final SstView layer;
+    private final BooleanSupplier isStoreOnly;
+    private final BooleanSupplier isUrgent;
+
+    /** Those that have said that they lack this layer, or whose copy of its root was damaged. */
+    private final Set<Source> lacking = new HashSet<>();
+
+    private final List<Asked> unanswered = new ArrayList<>();
+
+    /** @param isUrgent whether most of the range's events wait for this layer */
+    LayerRoute(
+            TermContext facilities,
+            PreviousOwners sources,
+            SstView layer,
+            BooleanSupplier isStoreOnly,
+            BooleanSupplier isUrgent) {
+        this.pacer = facilities.pacer();
+        this.relief = pacer.relief();
+        this.sources = sources;
+        this.layer = layer;
+        this.isStoreOnly = isStoreOnly;
+        this.isUrgent = isUrgent;
+    }
+
+    /** Whether an earlier owner may have the layer, even one that is spared. */
+    boolean hasHolder() {
+        return holders().findAny().isPresent();
+    }
+
+    /** Empty if the next piece is to come from the store. */
+    Optional<Source> source() {
+        return holders()
+                .filter(source -> !(relief.isSpared(source.address()) && maySpare()))
+                .findFirst();
+    }
+
+    /**
+     * Ends in one of the last two.
+     *
+     * @param ended runs once no answer is on its way any more
+     */
+    void ask(Source source, Extent piece, boolean isAwaited, Runnable ended, Consumer<byte[]> then, Runnable again) {
+        Asked asked = new Asked(source, relief.nowNanos(), again);
+        unanswered.add(asked);
+        Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length(), isAwaited);
+        sources.askInBulk(source, request, Response.Bytes.class, ended, answer -> {
+            answer.flatMap(Response.Bytes::leavesInMillis).ifPresent(pacer::onSourceLeaving);
+            answer.filter(Response.Bytes::isBusy).ifPresent(_ -> relief.spare(source.address()));
+            if (!unanswered.remove(asked)) {
+                return;
+            }
+            if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
+                then.accept(answer.get().bytes());
+                return;
+            }
+            if (sources.usable().anyMatch(source::equals)) {
+                passOver(source);
+            }
+            again.run();
+        });
+    }
+
+    /** Gives up on the pieces that a source keeps waiting, if that costs events or the move's deadline. Their answers are then ignored. */
+    void takeBackOverdue(boolean isAwaited) {
+        for (Asked asked : List.copyOf(unanswered)) {
+            if (relief.nowNanos() - asked.sinceNanos() >= OVERDUE_NANOS
+                    && maySpare()
+                    && (isAwaited || pacer.isBehindItsPace() || isUrgent.getAsBoolean())
+                    && relief.spare(asked.source().address())) {
+                unanswered.remove(asked);
+                asked.again().run();
+            }
+        }
+    }
+
+    void passOver(Source source) {
+        lacking.add(source);
+    }
+
+    /** Every earlier owner is then worth asking again. */
+    void onStoreFailed() {
+        lacking.clear();
+        relief.onStoreFailed();
+    }
+
+    private boolean maySpare() {
+        return pacer.maySpareSources() || isUrgent.getAsBoolean();
+    }
+
+    private Stream<Source> holders() {
+        return sources.usable().filter(source -> !lacking.contains(source) && !isStoreOnly.getAsBoolean());
+    }
+}
