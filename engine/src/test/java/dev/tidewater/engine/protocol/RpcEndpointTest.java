@@ -68,7 +68,7 @@ class RpcEndpointTest implements Network, Tasks {
 
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
-                reply.accept(new Response.Bytes(PIECE, Optional.empty()));
+                reply.accept(new Response.Bytes(PIECE, Optional.empty(), false));
             }
         });
         SstView file = SstView.of(new SstFile("file", PIECE.length, 1, Slice.ALL, ColumnFamily.ENTRIES));
