@@ -9,7 +9,6 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Weather;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -68,14 +67,5 @@ class ReturnUnderBacklogTest extends StagedFleet {
                 .as("the number of the plan '%s'", status().plan().reason())
                 .isEqualTo(number);
         return status().plan().reason();
-    }
-
-    private Map<Range, String> owners() {
-        Map<Range, String> owners = new TreeMap<>();
-        status().workers()
-                .forEach(worker -> worker.ranges()
-                        .forEach(
-                                range -> owners.put(range.range(), worker.info().id())));
-        return owners;
     }
 }

@@ -8,6 +8,8 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
@@ -56,6 +58,9 @@ abstract class StagedFleet {
     /** Every other key gets an event in each round. */
     long roundNanos = 100 * MILLIS;
 
+    /** By partition, where each key is to get some other number than one. */
+    final Map<Integer, Integer> eventsPerRound = new HashMap<>();
+
     /** How long each event keeps its worker busy. */
     long eventNanos;
 
@@ -72,8 +77,12 @@ abstract class StagedFleet {
     }
 
     void startUnderLoad(int workers, int spares) {
+        startUnderLoad(workers, spares, scenario.keys());
+    }
+
+    void startUnderLoad(int workers, int spares, int keys) {
         Trace.silence();
-        IntStream.range(0, scenario.keys()).forEach(key -> unansweredNanos.put("k" + key, new ArrayDeque<>()));
+        IntStream.range(0, keys).forEach(key -> unansweredNanos.put("k" + key, new ArrayDeque<>()));
         cluster.kafka().observe(this::onRecord);
         cluster.controllers().forEach(cluster::boot);
         cluster.ensureWorkers(workers + spares);
@@ -160,6 +169,22 @@ abstract class StagedFleet {
                 .getFirst();
     }
 
+    Map<Range, String> owners() {
+        return StagedJob.ownersIn(status());
+    }
+
+    /** How much has another owner now, in partitions, by the worker that had it. */
+    Map<String, Double> partitionsMovedSince(Map<Range, String> earlier) {
+        Map<String, Double> moved = new TreeMap<>();
+        owners().forEach((range, owner) -> earlier.forEach((was, formerOwner) -> {
+            if (was.overlaps(range) && !formerOwner.equals(owner)) {
+                double width = was.slice().intersect(range.slice()).width();
+                moved.merge(formerOwner, width / Keys.HASH_LIMIT, Double::sum);
+            }
+        }));
+        return moved;
+    }
+
     Machine leader() {
         return cluster.machineAt(status().controller()).orElseThrow();
     }
@@ -199,13 +224,19 @@ abstract class StagedFleet {
         if (sending) {
             unansweredNanos.keySet().stream()
                     .filter(key -> !quietKeys.contains(key))
-                    .forEach(key -> send(key, key.equals(HOT_KEY) ? 1 + hotEventsPerRound : 1));
+                    .forEach(key -> send(
+                            key,
+                            eventsPerRound.getOrDefault(scenario.partitionOf(key), 1)
+                                    + (key.equals(HOT_KEY) ? hotEventsPerRound : 0)));
             world.timeline().after(roundNanos, this::sendRounds);
         }
     }
 
     /** The records are stamped a day ago, as in a backfill, so nothing can go by their timestamps. */
     private void send(String key, int events) {
+        if (events == 0) {
+            return;
+        }
         Objects.requireNonNull(unansweredNanos.get(key))
                 .addAll(Collections.nCopies(events, world.timeline().now()));
         Entry record = new Entry(Codecs.STRING.encode(key), new byte[0], List.of());

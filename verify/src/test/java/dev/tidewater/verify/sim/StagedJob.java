@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
@@ -106,10 +107,12 @@ abstract class StagedJob {
 
     Map<Range, String> owners() {
         world.timeline().runFor(Timeline.SECONDS);
+        return ownersIn(operator.status().orElseThrow());
+    }
+
+    static Map<Range, String> ownersIn(JobStatus job) {
         Map<Range, String> owners = new TreeMap<>();
-        operator.status()
-                .orElseThrow()
-                .workers()
+        job.workers()
                 .forEach(worker -> worker.ranges()
                         .forEach(
                                 range -> owners.put(range.range(), worker.info().id())));

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Term;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Says when load is uneven enough to be worth a rebalance, which cuts hot ranges where their load is. One worker must stay
@@ -20,7 +21,11 @@ public final class HotSpots {
     private static final double WORTHWHILE_GAIN = 0.9;
     private static final int LONGEST_WAIT_WINDOWS = 256;
 
+    /** No event waits for a worker that is only hot, so a move from it must be this many times shorter than the heat has lasted. */
+    private static final int PATIENCE = 4;
+
     private final long windowNanos;
+    private final Map<Term, Duration> evidence = new TreeMap<>();
     private final Map<Term, Long> hotSinceNanos = new HashMap<>();
     private long lastHotNanos;
     private int waitWindows = 1;
@@ -62,7 +67,14 @@ public final class HotSpots {
         }
         waitWindows = windows;
         shareAtLastSpread = share;
+        evidence.clear();
+        hotSinceNanos.forEach((worker, since) -> evidence.put(worker, Duration.ofNanos((nowNanos - since) / PATIENCE)));
         hotSinceNanos.clear();
         return true;
+    }
+
+    /** The workers that were hot when a plan was last due, each with how long a move from it may take. */
+    public Map<Term, Duration> evidence() {
+        return new TreeMap<>(evidence);
     }
 }

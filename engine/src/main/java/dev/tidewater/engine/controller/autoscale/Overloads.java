@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /**
  * Finds the workers that are behind and will not soon catch up, and says when a plan could rescue them. Unlike a {@linkplain HotSpots hot
@@ -31,10 +31,10 @@ public final class Overloads {
     private static final double UNEVEN_SHARE = 1.15;
 
     private final Map<Term, Long> behindSinceNanos = new HashMap<>();
-    private final Set<Term> overloaded = new TreeSet<>();
+    private final Map<Term, Duration> overloaded = new TreeMap<>();
     private final Set<Term> withBacklog = new HashSet<>();
     private long waitNanos;
-    private long rescuedNanos;
+    private long nextRescueNanos;
     private long troubledNanos;
 
     /** Until then the figures still show the last move. */
@@ -49,14 +49,34 @@ public final class Overloads {
             if (hasBacklog(own)) {
                 withBacklog.add(worker);
             }
-            if (isBehind(own) && nowNanos - behindSinceNanos.computeIfAbsent(worker, _ -> nowNanos) >= LASTING_NANOS) {
-                overloaded.add(worker);
+            if (isBehind(own)) {
+                long behindNanos = nowNanos - behindSinceNanos.computeIfAbsent(worker, _ -> nowNanos);
+                if (behindNanos >= LASTING_NANOS) {
+                    overloaded.put(
+                            worker, Duration.ofNanos(Math.min(behindNanos, (long) (1e9 * secondsToCatchUp(own)))));
+                }
             }
         });
     }
 
     public Set<Term> workers() {
-        return overloaded;
+        return overloaded.keySet();
+    }
+
+    /** For how long each of those has been behind, or how soon it will have caught up by itself if that is less. */
+    public Map<Term, Duration> evidence() {
+        return new TreeMap<>(overloaded);
+    }
+
+    /** The workers that have no time for more, even if they are catching up. */
+    public Set<Term> withBacklog() {
+        return withBacklog;
+    }
+
+    /** Says that the rescue that was just due is not yet worth its bytes, so that it does not count as one that failed. */
+    public void postponeRescue(long nowNanos) {
+        waitNanos /= 4;
+        nextRescueNanos = nowNanos + LASTING_NANOS;
     }
 
     /**
@@ -76,14 +96,14 @@ public final class Overloads {
         }
         double mean = meanOf(loads);
         boolean hasRoom = isThereRoom(loads);
-        boolean wouldHelp = overloaded.stream()
+        boolean wouldHelp = workers().stream()
                 .filter(loads::containsKey)
                 .anyMatch(worker -> byOneKey || (hasRoom && loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean));
-        if (nowNanos < measuredFromNanos || !wouldHelp || (waitNanos > 0 && nowNanos - rescuedNanos < waitNanos)) {
+        if (nowNanos < measuredFromNanos || !wouldHelp || (waitNanos > 0 && nowNanos < nextRescueNanos)) {
             return false;
         }
-        rescuedNanos = nowNanos;
         waitNanos = Math.clamp(4 * waitNanos, FIRST_WAIT_NANOS, LONGEST_WAIT_NANOS);
+        nextRescueNanos = nowNanos + waitNanos;
         return true;
     }
 
@@ -113,8 +133,13 @@ public final class Overloads {
     }
 
     private static boolean isBehind(List<Demand> demands) {
+        return hasBacklog(demands) && secondsToCatchUp(demands) > SECONDS_TO_CATCH_UP;
+    }
+
+    private static double secondsToCatchUp(List<Demand> demands) {
         double arriving = demands.stream().mapToLong(Demand::arrivalsPerMinute).sum() / 60.0;
         long backlog = demands.stream().mapToLong(Demand::backlog).sum();
-        return hasBacklog(demands) && backlog > SECONDS_TO_CATCH_UP * (callsPerSecond(demands) - arriving);
+        double gaining = callsPerSecond(demands) - arriving;
+        return gaining > 0 ? backlog / gaining : Double.POSITIVE_INFINITY;
     }
 }

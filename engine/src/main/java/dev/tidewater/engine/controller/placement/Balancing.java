@@ -95,8 +95,7 @@ final class Balancing {
         return Shares.of(layout, workers, load).beyond(STARVED, overloaded);
     }
 
-    /** Load for each byte against the job's mean, in steps so coarse that an evenly loaded job has only one. */
     private long heat(Range range) {
-        return Math.round(Math.log(load.weight(range) / load.total() / (size.weight(range) / size.total())));
+        return Weights.heat(range, load, size);
     }
 }

@@ -161,6 +161,12 @@ public final class Planner {
         return Collections.max(bytes.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 
+    /** Leaves only those cuts in a layout that part two owners, set a very hot key apart, or are there already. Both lists are sorted. */
+    static List<Placement> withFewestChanges(List<Holding> holdings, int workers, List<Placement> layout) {
+        return HotKeyRanges.cutOut(
+                holdings, workers, keepUntouched(placements(holdings), Ranges.joinNeighbours(layout)));
+    }
+
     /** Undoes the joining of neighbours of which none changes: it alone is not worth a hand-over. */
     private static List<Placement> keepUntouched(List<Placement> current, List<Placement> planned) {
         List<Placement> result = new ArrayList<>();
@@ -188,7 +194,7 @@ public final class Planner {
         return sorted;
     }
 
-    private static List<Placement> placements(List<Holding> holdings) {
+    static List<Placement> placements(List<Holding> holdings) {
         List<Placement> placements = new ArrayList<>();
         for (Holding holding : holdings) {
             placements.add(new Placement(holding.range(), holding.owner().orElse(DraftAssignment.NOBODY)));

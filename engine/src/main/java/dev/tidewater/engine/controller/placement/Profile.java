@@ -21,7 +21,7 @@ final class Profile {
     private final double[] weightBefore;
     private final double[] spikeWeightBefore;
 
-    /** The segments must be sorted, skip no partition after their first, and weigh more than nothing. */
+    /** The segments must be sorted, and weigh more than nothing. */
     Profile(List<Segment> segments) {
         this.segments = segments;
         starts = new int[segments.size()];
@@ -34,6 +34,10 @@ final class Profile {
             firstOfPartition[segment.range().partition() + 1] = i + 1;
             weightBefore[i + 1] = weightBefore[i] + segment.weight();
             spikeWeightBefore[i + 1] = spikeWeightBefore[i] + (segment.spike() ? segment.weight() : 0);
+        }
+        // A stage that was dropped leaves a gap in the partitions' numbers.
+        for (int partition = 1; partition < firstOfPartition.length; partition++) {
+            firstOfPartition[partition] = Math.max(firstOfPartition[partition], firstOfPartition[partition - 1]);
         }
     }
 

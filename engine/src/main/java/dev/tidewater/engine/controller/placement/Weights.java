@@ -67,6 +67,11 @@ final class Weights {
         return new Profile(capSpikes(segments, workers));
     }
 
+    /** Load for each byte against the job's mean, in steps so coarse that an evenly loaded job has only one. */
+    static long heat(Range range, Profile load, Profile size) {
+        return Math.round(Math.log(load.weight(range) / load.total() / (size.weight(range) / size.total())));
+    }
+
     /** The load within one range, however light. */
     static Profile within(Holding holding) {
         List<Segment> segments = new ArrayList<>();

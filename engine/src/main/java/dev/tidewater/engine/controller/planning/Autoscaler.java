@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.planning;
 import dev.tidewater.engine.controller.autoscale.Arrivals;
 import dev.tidewater.engine.controller.autoscale.HotSpots;
 import dev.tidewater.engine.controller.autoscale.LoadPolicy;
+import dev.tidewater.engine.controller.autoscale.Overloads;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.autoscale.Schedule;
 import dev.tidewater.engine.controller.log.ControlState;
@@ -21,7 +22,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Feeds the scaling policies with what workers report, and turns their advice into plans. */
@@ -98,20 +101,38 @@ final class Autoscaler {
         if (candidates.active().stream().anyMatch(this::cannotCommit)) {
             return;
         }
-        if (scaling.spreadHotRanges() && isSpreadDue()) {
-            plans.enactWhenIntroduced(() -> Optional.of(candidates.staying())
-                    .filter(workers -> !workers.isEmpty() && workers.equals(candidates.active()))
-                    .map(_ -> plans.proposer().rebalance("spread hot ranges"))
-                    .filter(plans::movesAnything));
+        if (scaling.spreadHotRanges()) {
+            spreadIfDue();
         }
     }
 
-    private boolean isSpreadDue() {
+    private void spreadIfDue() {
         Map<Term, Long> rates = loads.of(candidates.active());
         rates.keySet().removeIf(this::waitsForKafka);
         boolean isSettled = loads.isSettled();
-        return loads.overloads().isRescueDue(context.nanos(), isSettled, rates, loads.isAnyOverloadedByOneKey())
-                || (isSettled && loads.overloads().isThereRoom(rates) && hotSpots.isDue(context.nanos(), rates));
+        Overloads overloads = loads.overloads();
+        if (overloads.isRescueDue(context.nanos(), isSettled, rates, loads.isAnyOverloadedByOneKey())) {
+            if (!relieve(overloads.evidence())) {
+                overloads.postponeRescue(context.nanos());
+            }
+        } else if (isSettled && overloads.isThereRoom(rates) && hotSpots.isDue(context.nanos(), rates)) {
+            relieve(hotSpots.evidence());
+        }
+    }
+
+    /** Returns whether a plan is on its way. */
+    private boolean relieve(Map<Term, Duration> evidence) {
+        return plans.enactWhenIntroduced(() -> Optional.of(candidates.staying())
+                .filter(workers ->
+                        !workers.isEmpty() && workers.equals(candidates.active()) && !candidates.hasOrphans())
+                .map(workers -> plans.proposer().relieve(evidence, withNoRoom(workers)))
+                .filter(plans::movesAnything));
+    }
+
+    private Set<Term> withNoRoom(List<Term> workers) {
+        return workers.stream()
+                .filter(worker -> loads.overloads().withBacklog().contains(worker) || waitsForKafka(worker))
+                .collect(Collectors.toSet());
     }
 
     private void observe() {
@@ -185,7 +206,7 @@ final class Autoscaler {
             boolean overruled = state.plan().sizedMillis() != sizedMillis;
             return overruled || (workers.isEmpty() && !candidates.active().isEmpty())
                     ? Optional.empty()
-                    : Optional.of(plans.proposer().balance(cause + ": rescale to " + wanted, wanted, workers));
+                    : Optional.of(plans.proposer().resize(cause + ": rescale to " + wanted, wanted, workers));
         });
     }
 

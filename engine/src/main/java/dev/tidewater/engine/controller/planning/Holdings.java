@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.planning;
 
+import dev.tidewater.engine.controller.autoscale.Overloads;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -11,6 +12,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,9 +47,9 @@ final class Holdings {
         return current(loads.history()::recent);
     }
 
-    /** Whether a worker is behind, and the figures say why. In a move or a failover they show mostly that, and not the keys' own load. */
-    boolean needsLevelling() {
-        return loads.isOverloaded() && loads.isSettled();
+    /** See {@link Overloads#evidence}. There is none in a move or a failover, when the figures show mostly that, and not the keys' own load. */
+    Map<Term, Duration> evidenceOfOverload() {
+        return loads.isOverloaded() && loads.isSettled() ? loads.overloads().evidence() : Map.of();
     }
 
     /** Whether it is so already, and needs no new epoch. */

@@ -56,7 +56,8 @@ final class Plans {
         this.introductions = introductions;
         this.holdings = new Holdings(state, roster, loads);
         this.sharedFailover = new SharedFailover(context, roster, holdings);
-        this.proposer = new Proposer(state, roster, candidates, holdings, useAllWorkers, context.job());
+        this.proposer = new Proposer(
+                state, roster, candidates, holdings, new MoveBudget(context.settings()), useAllWorkers, context.job());
         this.lastOrder = state.plan().order();
         verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0, 0));
     }
@@ -90,22 +91,21 @@ final class Plans {
     /**
      * For a plan that can wait until its new owners have reached their sources. It is proposed again after that, since anything
      * may have happened. One waits at a time, so whoever wants another has to ask again.
+     *
+     * @return whether this one now waits, or has been enacted
      */
-    void enactWhenIntroduced(Supplier<Optional<Proposal.Change>> proposal) {
-        if (introducing) {
-            return;
+    boolean enactWhenIntroduced(Supplier<Optional<Proposal.Change>> proposal) {
+        Optional<Proposal.Change> first = introducing ? Optional.empty() : proposal.get();
+        first.ifPresent(proposer::remember);
+        if (first.isEmpty() || UpgradeRule.enforce(state, first.get()) instanceof Proposal.Impossible) {
+            return false;
         }
-        proposal.get().ifPresent(first -> {
-            proposer.remember(first);
-            if (UpgradeRule.enforce(state, first) instanceof Proposal.Impossible) {
-                return;
-            }
-            introducing = true;
-            introductions.make(first.layout(), () -> {
-                introducing = false;
-                proposal.get().ifPresent(change -> enact(change, false));
-            });
+        introducing = true;
+        introductions.make(first.get().layout(), () -> {
+            introducing = false;
+            proposal.get().ifPresent(change -> enact(change, false));
         });
+        return true;
     }
 
     /** Whether vacancies come from a failure or from an operator's order, so that even a cold worker is better than none. */

@@ -8,8 +8,10 @@ import dev.tidewater.engine.controller.placement.DiskRoom;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Interleaving;
 import dev.tidewater.engine.controller.placement.KeyGroupAlignment;
+import dev.tidewater.engine.controller.placement.NeededMoves;
 import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.placement.Planner;
+import dev.tidewater.engine.controller.placement.Relief;
 import dev.tidewater.engine.controller.placement.StageBalancer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.PartitionIds;
@@ -18,13 +20,14 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.problem.Problem;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ final class Proposer {
     private final HeartbeatTracker roster;
     private final Candidates candidates;
     private final Holdings holdings;
+    private final MoveBudget budget;
     private final boolean useAllWorkers;
     private final Job job;
     private @Nullable Forecast forecast;
@@ -51,6 +55,7 @@ final class Proposer {
             HeartbeatTracker roster,
             Candidates candidates,
             Holdings holdings,
+            MoveBudget budget,
             boolean useAllWorkers,
             Job job) {
         this.job = job;
@@ -59,6 +64,7 @@ final class Proposer {
         this.roster = roster;
         this.candidates = candidates;
         this.holdings = holdings;
+        this.budget = budget;
     }
 
     Proposal of(Command command) {
@@ -71,7 +77,7 @@ final class Proposer {
             case Command.Drain(String worker) -> drain(worker);
             case Command.Split(Optional<String> range) -> split(range);
             case Command.Merge(Optional<Long> partition) -> merge(partition);
-            case Command.Rebalance _ -> rebalance("rebalance");
+            case Command.Rebalance _ -> rebalance();
         };
     }
 
@@ -97,11 +103,14 @@ final class Proposer {
         return new Proposal.Change(FAILOVER, candidates.wanted(), workers, List.of(), layout);
     }
 
-    /** One that only makes up for a failure is no rescue, so it moves no more than it must. */
+    /** For workers that join or leave. What it moves follows what those get or hold, however uneven the others are. */
     Proposal.Change balance(String reason, int wanted, List<Term> workers) {
-        String last = state.plan().reason();
-        boolean mayLevel = wanted > candidates.wanted() || !(last.equals(FAILOVER) || last.endsWith(BACK_WITH_STATE));
-        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, mayLevel, holdings::current));
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, budget.withoutEvidence()));
+    }
+
+    /** For a new size, which changes every worker's share. So it also evens out the load that has lasted. */
+    Proposal.Change resize(String reason, int wanted, List<Term> workers) {
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, Long.MAX_VALUE));
     }
 
     /** Gives workers that have come back the keys on their disks, and nothing else, unless that would leave one with too little. */
@@ -111,12 +120,7 @@ final class Proposer {
                 .plan(holdings.current(), current -> Planner.sendHome(current, workers, homes)));
         double enough = MIN_SHARE_AT_HOME * hashesOf(layout, _ -> true) / Math.max(wanted, workers.size());
         if (homes.stream().anyMatch(home -> hashesOf(layout, home::equals) < enough)) {
-            return new Proposal.Change(
-                    subject + BACK_WITH_STATE,
-                    wanted,
-                    workers,
-                    List.of(),
-                    layoutFor(workers, false, holdings::current));
+            return balance(subject + BACK_WITH_STATE, wanted, workers);
         }
         return new Proposal.Change(subject + BACK_WITH_STATE, wanted, workers, List.of(), layout);
     }
@@ -128,11 +132,30 @@ final class Proposer {
                 .sum();
     }
 
-    /** Evens out the load that the active workers have just now. */
-    Proposal.Change rebalance(String reason) {
+    /**
+     * Takes load from workers in trouble, and from no others.
+     *
+     * @param evidence for each of them, how long a move from it may take
+     * @param busy workers that are to be given nothing
+     */
+    Proposal.Change relieve(Map<Term, Duration> evidence, Set<Term> busy) {
         List<Term> workers = candidates.active();
-        return new Proposal.Change(
-                reason, candidates.wanted(), workers, List.of(), layoutFor(workers, true, holdings::withRecentLoad));
+        List<Placement> layout = foreseenFor(workers).orElseGet(() -> {
+            List<Holding> recent = holdings.withRecentLoad();
+            return withinDisks(recent, workers, Relief.plan(recent, workers, budget.ofEach(evidence), busy));
+        });
+        return new Proposal.Change("spread hot ranges", candidates.wanted(), workers, List.of(), layout);
+    }
+
+    /** Evens out the load that the active workers have just now, whatever that moves, since an operator has asked for it. */
+    private Proposal.Change rebalance() {
+        List<Term> workers = candidates.active();
+        PartitionIds ids = state.layout().ids();
+        List<Holding> recent = holdings.withRecentLoad();
+        List<Placement> layout = holdings.evidenceOfOverload().isEmpty()
+                ? withinDisks(recent, workers, StageBalancer.balance(recent, workers, ids))
+                : grained(StageBalancer.level(recent, workers, ids));
+        return new Proposal.Change("rebalance", candidates.wanted(), workers, List.of(), layout);
     }
 
     /** Moves the cuts that an earlier build made within the key groups of a join's stage, once every range has an owner. */
@@ -173,9 +196,7 @@ final class Proposer {
 
     /** An order for the present size moves nothing, so it is safe to repeat. */
     private List<Placement> layoutOfRescale(List<Term> workers) {
-        return candidates.owners().equals(Set.copyOf(workers))
-                ? List.of()
-                : layoutFor(workers, true, holdings::current);
+        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers, Long.MAX_VALUE);
     }
 
     private Optional<Member> findAlive(String id) {
@@ -254,29 +275,39 @@ final class Proposer {
                 layout);
     }
 
-    private List<Placement> layoutFor(List<Term> workers, boolean mayLevel, Supplier<List<Holding>> unlessOverloaded) {
-        if (forecast != null
-                && forecast.afterPlan() == state.plan().number()
-                && forecast.workers().equals(workers)) {
-            return forecast.layout();
-        }
-        if (workers.isEmpty()) {
-            return List.of();
-        }
-        PartitionIds ids = state.layout().ids();
-        return grained(
-                mayLevel && holdings.needsLevelling()
-                        ? StageBalancer.level(holdings.withRecentLoad(), workers, ids)
-                        : balanceWithinDisks(unlessOverloaded.get(), workers));
+    /** @param evenBytes what may move only to even out the lasting load of workers that stay */
+    private List<Placement> layoutFor(List<Term> workers, long evenBytes) {
+        return foreseenFor(workers).orElseGet(() -> workers.isEmpty() ? List.of() : plan(workers, evenBytes));
     }
 
-    private List<Placement> balanceWithinDisks(List<Holding> current, List<Term> workers) {
-        List<Placement> plan =
-                StageBalancer.balance(current, workers, state.layout().ids());
-        return DiskRoom.fit(current, workers, plan, worker -> {
+    private Optional<List<Placement>> foreseenFor(List<Term> workers) {
+        return Optional.ofNullable(forecast)
+                .filter(it ->
+                        it.afterPlan() == state.plan().number() && it.workers().equals(workers))
+                .map(Forecast::layout);
+    }
+
+    /** A job that is behind is levelled by its recent load, if it has been behind for long enough to pay for that. */
+    private List<Placement> plan(List<Term> workers, long evenBytes) {
+        PartitionIds ids = state.layout().ids();
+        List<Holding> current = holdings.current();
+        NeededMoves needed = new NeededMoves(current, workers);
+        List<Placement> modest = needed.within(evenBytes, StageBalancer.balance(current, workers, ids));
+        Map<Term, Duration> evidence = holdings.evidenceOfOverload();
+        if (!evidence.isEmpty()) {
+            List<Placement> level = StageBalancer.level(holdings.withRecentLoad(), workers, ids);
+            if (needed.isAffordable(level, modest, budget.ofAll(evidence))) {
+                return grained(level);
+            }
+        }
+        return withinDisks(current, workers, modest);
+    }
+
+    private List<Placement> withinDisks(List<Holding> current, List<Term> workers, List<Placement> plan) {
+        return grained(DiskRoom.fit(current, workers, plan, worker -> {
             long bytes = holdings.diskCapacityOf(worker);
             return bytes == 0 ? Long.MAX_VALUE : bytes;
-        });
+        }));
     }
 
     private List<Placement> grained(List<Placement> layout) {

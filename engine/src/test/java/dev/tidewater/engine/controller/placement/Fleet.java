@@ -93,7 +93,11 @@ final class Fleet {
     }
 
     Fleet withHotKey(double rate) {
-        hotKeys.get(random.nextInt(partitions)).merge(random.nextInt(Keys.HASH_LIMIT), rate, Double::sum);
+        return withHotKey(random.nextInt(partitions), random.nextInt(Keys.HASH_LIMIT), rate);
+    }
+
+    Fleet withHotKey(int partition, int hash, double rate) {
+        hotKeys.get(partition).merge(hash, rate, Double::sum);
         return this;
     }
 

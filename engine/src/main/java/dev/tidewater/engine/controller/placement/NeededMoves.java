@@ -1,0 +1,49 @@
+package dev.tidewater.engine.controller.placement;
+
+import dev.tidewater.engine.keyspace.Term;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells the moves that a change of workers needs from those that only even out the load. The first kind follows what the workers in
+ * question hold. The second grows with the fleet, so it has to be paid for.
+ */
+public final class NeededMoves {
+    /** A plan may move this many times what it must, since that is how it keeps ranges whole and joins fragments. */
+    private static final double TOLERANCE = 1.1;
+
+    private final List<Holding> holdings;
+    private final List<Term> workers;
+    private final List<Placement> current;
+    private final Profile size;
+
+    /** The holdings, and all layouts, must be sorted. */
+    public NeededMoves(List<Holding> holdings, List<Term> workers) {
+        this.holdings = holdings;
+        this.workers = workers;
+        this.current = Planner.placements(holdings);
+        this.size = Weights.ofSize(holdings);
+    }
+
+    /** The plan if the budget pays for it, and else only its moves from workers that are leaving and to workers that have nothing. */
+    public List<Placement> within(long budgetBytes, List<Placement> plan) {
+        Set<Term> staying = Set.copyOf(workers);
+        Set<Term> newcomers = new HashSet<>(workers);
+        current.forEach(placement -> newcomers.remove(placement.owner()));
+        List<Placement> needed = Transfer.between(current, plan).stream()
+                .map(move -> new Placement(
+                        move.range(),
+                        staying.contains(move.from()) && !newcomers.contains(move.to()) ? move.from() : move.to()))
+                .toList();
+        return isAffordable(plan, needed, budgetBytes)
+                ? plan
+                : Planner.withFewestChanges(holdings, workers.size(), needed);
+    }
+
+    /** Whether the budget pays for what a plan moves beyond a more modest one. */
+    public boolean isAffordable(List<Placement> plan, List<Placement> modest, long budgetBytes) {
+        return Transfer.moved(current, plan, size)
+                <= TOLERANCE * Transfer.moved(current, modest, size) + (double) budgetBytes;
+    }
+}
