@@ -11,6 +11,7 @@ import job.Entry;
 final class ChangeJudge {
     private record Post(int partition, long offset, long start, long end, String key, Entry entry) {
         long id() { return entry.id(); }
+        long window() { return entry.time() / Entry.WINDOW * Entry.WINDOW; }
         boolean is(String op) { return entry.op().equals(op); }
     }
 
@@ -52,6 +53,7 @@ final class ChangeJudge {
         resultsIn("audited").findFirst().ifPresent(first -> onceAndInOrder("audited", post -> post.entry.item(), BEFORE + 1, "PR92", first.seen));
         wholeRecords();
         bills();
+        totals();
         joins();
         erasures();
         group();
@@ -134,7 +136,7 @@ final class ChangeJudge {
         Map<String, Long> batch = new HashMap<>();
         Set<String> open = new HashSet<>();
         postsIn("usage").filter(post -> !post.is("history")).forEach(post -> {
-            String window = post.entry.item() + " " + post.entry.time() / Entry.WINDOW * Entry.WINDOW;
+            String window = post.entry.item() + " " + post.window();
             batch.merge(window, post.entry.amount(), Long::sum);
             if (post.is("close")) {
                 open.add(window);
@@ -158,6 +160,16 @@ final class ChangeJudge {
                 judge.fail("PR87 PR34", "the window " + window + " had the results " + kinds + " and ends at " + value + ", where a batch gives " + batch.get(window));
             }
         });
+    }
+
+    private void totals() {
+        Map<Long, Long> batch = new TreeMap<>();
+        postsIn("calls").filter(call -> call.is("call")).forEach(call -> batch.merge(call.window(), call.entry.amount(), Long::sum));
+        List<String> got = resultsIn("totals").map(Result::text).toList();
+        List<String> due = batch.entrySet().stream().map(total -> total.getKey() + "," + total.getValue()).limit(finished ? Long.MAX_VALUE : got.size()).toList();
+        if (!got.equals(due)) {
+            judge.fail("PR34 PR105", "the totals are" + difference(got, due));
+        }
     }
 
     /** A call sees no row that had been replaced before it was sent, and none that was sent after it had been acknowledged. */

@@ -104,7 +104,7 @@ final class Changes {
     private void grow(int stormSeconds) {
         int count = customers.partitions == Clients.PARTITIONS ? 9 : 2 * customers.partitions;
         run.faults.move();
-        Customers.GROWING.forEach(topic -> insist(() -> {
+        Customers.INPUTS.forEach(topic -> insist(() -> {
             if (clients.admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions().size() < count) {
                 clients.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count))).all().get();
             }
@@ -115,7 +115,7 @@ final class Changes {
         spawn("operator", () -> {
             for (; customers.partitions == count; sleep(2000)) {
                 if (clients.status.path("coded_problems").toString().contains("input-grew")) {
-                    Customers.GROWING.forEach(stage -> clients.order("follow-input", "{\"stage\":\"" + stage + "\",\"confirm\":true}"));
+                    Customers.INPUTS.forEach(stage -> clients.order("follow-input", "{\"stage\":\"" + stage + "\",\"confirm\":true}"));
                 }
             }
         });

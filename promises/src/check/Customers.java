@@ -16,8 +16,7 @@ import org.apache.kafka.common.TopicPartition;
 /** The clients of the utility job. A key sends its next event to a topic only when its last has been acknowledged, so its ids give its order. */
 final class Customers {
     static final List<String> INPUTS = List.of("usage", "calls", "plans");
-    static final List<String> GROWING = List.of("usage");
-    private static final List<String> OUTPUTS = List.of("metered", "metered-again", "bills", "audited", "planned", "counted", "too-late");
+    private static final List<String> OUTPUTS = List.of("metered", "metered-again", "bills", "audited", "planned", "counted", "totals", "too-late");
     private static final int METERS = 300, CALLERS = 150;
 
     private final Clients clients;
@@ -56,7 +55,7 @@ final class Customers {
     /** A sender learns of new partitions after ten events on average, so some go on with the old number for a minute. */
     private void send(String topic, String key, long time, String op) {
         if (awaitingAnswer.add(topic + key)) {
-            int count = believed.merge(topic + key, GROWING.contains(topic) ? partitions : Clients.PARTITIONS, (old, now) -> random.nextInt(10) == 0 ? now : old);
+            int count = believed.merge(topic + key, partitions, (old, now) -> random.nextInt(10) == 0 ? now : old);
             post(topic, Clients.partitionOf(key, count), key, time, op);
         }
     }

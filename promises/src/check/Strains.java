@@ -11,7 +11,7 @@ import java.util.*;
  * not waited for, and files that savepoints share. None may change an answer, so the same judge is used. One run may name several, with commas.
  */
 final class Strains {
-    private static final List<String> NAMES = List.of("coming-home", "small-disks", "store-outage", "dead-machines", "shared-files");
+    private static final List<String> NAMES = List.of("coming-home", "small-disks", "store-outage", "dead-machines", "slow-machines", "shared-files");
 
     private final Run run;
     private final Cluster cluster;
@@ -39,6 +39,10 @@ final class Strains {
         if (traps.contains("store-outage")) {
             cluster.settings.add("store-outage-bytes=16MiB");
         }
+        if (traps.contains("slow-machines")) {
+            // With a fixed pace, a new owner would not turn from a weak source to the store.
+            cluster.settings.removeIf(setting -> setting.startsWith("transfer-bytes-per-second"));
+        }
         if (traps.contains("shared-files")) {
             cluster.controllerOptions.addAll(List.of("--savepoint-every", "15s", "--keep-savepoints", "1"));
         }
@@ -54,6 +58,7 @@ final class Strains {
                 case "small-disks" -> smallDisks();
                 case "store-outage" -> storeOutage();
                 case "dead-machines" -> deadMachines();
+                case "slow-machines" -> slowMachines();
                 default -> sharedFiles();
             }
             if (!run.calm("after " + trap)) {
@@ -145,6 +150,32 @@ final class Strains {
             lost.forEach(Node::start);
             note("healed", lost);
             sleep(3000);
+        }
+    }
+
+    /** A worker runs for a fifth of the time, or loses a fifth of its packets, while its ranges move. Meanwhile another node fails. */
+    private void slowMachines() {
+        for (int turn = 0; turn < 4; turn++) {
+            Node slow = faults.any(faults.active());
+            boolean lossy = turn % 2 == 1;
+            long end = now() + 18_000_000;
+            note("fault", (lossy ? "lose packets of " : "withhold the processor of ") + slow + " (trap)");
+            Runnable heal = cluster.cut(slow, lossy ? cluster.all : List.of(), Cut.LOSSY);
+            Thread thief = spawn("thief", () -> {
+                for (; !lossy && now() < end; sleep(50)) {
+                    slow.signal("STOP");
+                    sleep(200);
+                    slow.signal("CONT");
+                }
+            });
+            sleep(random.nextInt(6000));
+            clients.order("repartition", "{\"action\":\"drain\",\"target\":\"" + slow + "\"}");
+            sleep(random.nextInt(3000));
+            faults.blow(turn == 3 ? faults.leader() : faults.move()[1], faults.any(List.of("kill", "kill-empty", "cut-store")), "trap");
+            await(20, () -> now() > end);
+            Run.join(thief);
+            heal.run();
+            note("healed", slow);
         }
     }
 

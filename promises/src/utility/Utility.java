@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
- * Usage comes from a topic that gains partitions, and meets a broadcast table and windows that are corrected. Calls meet a table of
- * plans, whose tombstones erase their counts. The second graph adds a stage.
+ * Usage meets a broadcast table and windows that are corrected. Calls meet a table of
+ * plans, whose tombstones erase their counts, and are summed by combined and chained windows. The second graph adds a stage.
  */
 public final class Utility implements JobProvider {
     private static final BroadcastTable<String, String> TARIFFS = new BroadcastTable<>("tariffs", Codecs.STRING, Codecs.STRING);
@@ -39,7 +39,12 @@ public final class Utility implements JobProvider {
         }
 
         Table<String, String> plans = pipeline.table(stamped("plans"));
-        KeyedFlow<String, String> calls = pipeline.from(stamped("calls")).byKey();
+        Flow<String, String> allCalls = pipeline.from(stamped("calls"));
+        allCalls.keyBy(call -> "all", Codecs.STRING, Codecs.STRING).window(Windows.tumbling(Duration.ofMillis(Entry.SLIDE)))
+                .aggregate("slices", Aggregate.<String>sum(call -> Entry.parse(call).amount())).map(Windowed::value)
+                .chained(Codecs.LONG).window(Windows.tumbling(Duration.ofMillis(Entry.WINDOW))).reduce("totals", Long::sum)
+                .map(total -> total.startMillis() + "," + total.value()).to(output("totals"));
+        KeyedFlow<String, String> calls = allCalls.byKey();
         calls.join("planned", plans, (call, plan) -> idOf(call) + "," + plan.map(Utility::idOf).orElse(0L)).to(output("planned"));
         Output<String, String> counted = output("counted");
         calls.erasedBy(plans, counted).aggregate("counts", Aggregate.count()).map(String::valueOf).to(counted);
