@@ -96,6 +96,10 @@ final class Connection {
         return isOpen() && nanos - openedNanos > 0;
     }
 
+    boolean hasSocket() {
+        return selector.channel(node.idString()) != null;
+    }
+
     boolean isUp() {
         return client.isReady(node, System.currentTimeMillis());
     }

@@ -123,6 +123,16 @@ final class Writes {
                 : result;
     }
 
+    long unsentBytes() {
+        long bytes = 0;
+        for (Deque<Write> queue : waiting.values()) {
+            for (Write write : queue) {
+                bytes += write.bytes();
+            }
+        }
+        return bytes;
+    }
+
     void dispatch() {
         waiting.forEach((broker, queue) -> {
             expire(queue);
