@@ -134,7 +134,7 @@ final class BrokerReads {
         }
         long now = timers.nowMillis();
         boolean holding = connections.isFree(broker, Lane.POLL) && !pollUnlessHeld(now);
-        if (connections.isFree(broker, Lane.READ)) {
+        if (!waiting.isEmpty() && connections.isFree(broker, Lane.READ)) {
             Predicate<Read> unpolled = read -> !(holding && isAtEnd(read));
             send(Lane.READ, 0, unpolled.and(read -> read.dueMillis() <= now));
             waiting.stream().filter(read -> read.dueMillis() > now).forEach(read -> timers.wakeBy(read.dueMillis()));

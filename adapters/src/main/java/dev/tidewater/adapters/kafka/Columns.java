@@ -9,10 +9,9 @@ import java.util.List;
 
 /** {@link Records} in the making. Keys, values and headers are copied, so that they never keep a whole response in memory. */
 final class Columns {
-    private static final int FIRST_RECORDS = 16;
-
     private final int maxBytes;
     private final int expectedBytes;
+    private final int firstRecords;
     private final List<Records.Oversized> oversized = new ArrayList<>();
     private byte[] data = new byte[0];
     private long[] offsets = new long[0];
@@ -28,7 +27,8 @@ final class Columns {
     private int count;
     private int size;
 
-    Columns(int maxBytes, int expectedBytes) {
+    Columns(int maxBytes, int expectedBytes, long expectedRecords) {
+        this.firstRecords = Math.clamp(expectedRecords, 1, Math.max(1, Math.min(maxBytes / Records.BYTES_PER_RECORD, expectedBytes)));
         this.maxBytes = maxBytes;
         this.expectedBytes = expectedBytes;
     }
@@ -79,7 +79,9 @@ final class Columns {
 
     /** Cuts the arrays to size, since a reader's budget counts only the records. */
     Records finish(long nextOffset, long endOffset, int leaderEpoch, int nextRecordBytes) {
-        resize(count);
+        if (count < offsets.length) {
+            resize(count);
+        }
         return new Records(
                 count,
                 data.length - size > size / 16 ? Arrays.copyOf(data, size) : data,
@@ -105,7 +107,7 @@ final class Columns {
 
     private void makeRoom(int bytes) {
         if (count == offsets.length) {
-            resize(Math.max(FIRST_RECORDS, 2 * count));
+            resize(Math.max(firstRecords, 2 * count));
         }
         if (size + bytes > data.length) {
             long wanted = Math.min(maxBytes, Math.max(expectedBytes, 2L * data.length));

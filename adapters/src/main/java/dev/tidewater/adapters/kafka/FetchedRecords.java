@@ -88,7 +88,7 @@ final class FetchedRecords {
         this.wanted = wanted;
         this.share = share;
         this.open = open;
-        this.columns = new Columns(wanted.maxBytes(), FetchResponse.recordsSize(share));
+        this.columns = new Columns(wanted.maxBytes(), FetchResponse.recordsSize(share), claimedRecords(share));
         this.nextOffset = wanted.offset();
     }
 
@@ -117,7 +117,7 @@ final class FetchedRecords {
     }
 
     static Records none(long offset, long highWatermark) {
-        return new Columns(0, 0).finish(offset, Math.max(highWatermark, offset), Records.NO_EPOCH, 0);
+        return new Columns(0, 0, 0).finish(offset, Math.max(highWatermark, offset), Records.NO_EPOCH, 0);
     }
 
     /** A fetch's limit can cut a batch short. */
@@ -137,9 +137,23 @@ final class FetchedRecords {
             if ((bytes.getShort((int) at + ATTRIBUTES_AT) & COMPRESSION_BITS) != 0) {
                 return false;
             }
-            at += PREFIX_BYTES + Integer.toUnsignedLong(bytes.getInt((int) at + Long.BYTES));
+            at = endOfBatch(bytes, at);
         }
         return true;
+    }
+
+    /** How many records its whole batches say that they have. Nothing has been checked yet, so it is only a guess. */
+    private static long claimedRecords(PartitionData share) {
+        ByteBuffer bytes = bytesOf(share).slice();
+        long count = 0;
+        for (long at = 0; at + DefaultRecordBatch.RECORD_BATCH_OVERHEAD <= bytes.limit() && endOfBatch(bytes, at) <= bytes.limit(); at = endOfBatch(bytes, at)) {
+            count += bytes.getInt((int) at + DefaultRecordBatch.RECORDS_COUNT_OFFSET);
+        }
+        return count;
+    }
+
+    private static long endOfBatch(ByteBuffer bytes, long start) {
+        return start + PREFIX_BYTES + Integer.toUnsignedLong(bytes.getInt((int) start + Long.BYTES));
     }
 
     /** The same share in an array of its own. */

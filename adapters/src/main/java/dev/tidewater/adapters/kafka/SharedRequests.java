@@ -51,6 +51,9 @@ final class SharedRequests<Q, A> {
     }
 
     void dispatch() {
+        if (waiting.isEmpty()) {
+            return;
+        }
         for (Endpoint broker : List.copyOf(waiting.keySet())) {
             if (inFlight.add(broker)) {
                 send(broker, takeOneRequest(broker));

@@ -47,6 +47,9 @@ final class Trims {
     }
 
     void dispatch() {
+        if (waiting.isEmpty()) {
+            return;
+        }
         waiting.forEach((broker, trims) -> {
             if (connections.isFree(broker, Lane.ADMIN)) {
                 failStale(trims);

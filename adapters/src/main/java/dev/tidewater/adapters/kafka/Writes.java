@@ -134,6 +134,9 @@ final class Writes {
     }
 
     void dispatch() {
+        if (waiting.isEmpty()) {
+            return;
+        }
         waiting.forEach((broker, queue) -> {
             expire(queue);
             long untilMillis = lingerUntilMillis.getOrDefault(broker, 0L);
@@ -225,20 +228,22 @@ final class Writes {
 
     /** The connection asks this last of all, and sends the request if it says so. */
     private boolean leave(Collection<Write> writes, Connection connection) {
-        boolean inTime = writes.stream()
-                .allMatch(write ->
-                        !write.expired().getAsBoolean() && write.mayUse().test(connection));
-        if (inTime) {
-            writes.forEach(write -> write.fate().mayBeWritten = true);
+        for (Write write : writes) {
+            if (write.expired().getAsBoolean() || !write.mayUse().test(connection)) {
+                return false;
+            }
         }
-        return inTime;
+        writes.forEach(write -> write.fate().mayBeWritten = true);
+        return true;
     }
 
     /** A publisher needs no confirmation: its batch counts in whichever topic took it, and the next one finds the new id. */
     private void answer(Write write, ProduceResponse response, Moment sent) {
         Result<Position> outcome = outcome(write, response, sent);
-        boolean wentByName = response.data().responses().stream()
-                .anyMatch(topic -> !topic.name().isEmpty());
+        boolean wentByName = false;
+        for (TopicProduceResponse topic : response.data().responses()) {
+            wentByName |= !topic.name().isEmpty();
+        }
         if (outcome instanceof Result.Ok
                 && wentByName
                 && lane != Lane.PUBLISH

@@ -149,12 +149,12 @@ public sealed interface JournalRecord {
          * dead owner's term both go by this, so a failover cannot lose what a handover keeps.
          */
         public Checkpoint applyTo(Checkpoint before) {
-            return before.advancedTo(offset, watermark)
+            Checkpoint after = before.advancedTo(offset, watermark)
                     .advancedBy(added)
-                    .withReadEnds(readEnds.stream())
+                    .withReadEnds(readEnds)
                     .afterSkipping(skippedTimers)
-                    .stoppingBefore(futureRecord.stream())
                     .noting(notes);
+            return futureRecord.isEmpty() ? after : after.stoppingBefore(futureRecord.stream());
         }
 
         public Section withNotes(List<StateNote> others) {

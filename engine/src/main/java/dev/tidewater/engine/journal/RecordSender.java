@@ -82,11 +82,14 @@ final class RecordSender {
 
     /** Sends what has not been acknowledged, and answers once all of that has been answered. */
     void send(Consumer<Result<Placement>> then) {
-        int[] missing = IntStream.range(0, offsets.length)
-                .filter(index -> offsets[index] == UNACKNOWLEDGED)
-                .toArray();
+        List<Integer> missing = new ArrayList<>();
+        for (int index = 0; index < offsets.length; index++) {
+            if (offsets[index] == UNACKNOWLEDGED) {
+                missing.add(index);
+            }
+        }
         rounds++;
-        Round round = new Round(missing.length, then);
+        Round round = new Round(missing.size(), then);
         for (int index : missing) {
             ports.log().append(partition, parts.get(index), result -> round.onAnswer(index, result));
         }
@@ -138,11 +141,13 @@ final class RecordSender {
     }
 
     private Placement finish() {
-        LongSummaryStatistics landed = Arrays.stream(offsets).summaryStatistics();
-        boolean isOfOneGo = offsets.length == 1
-                || (rounds == 1 && Arrays.stream(offsets).distinct().count() == offsets.length);
         record = new byte[0];
         parts = List.of();
+        if (offsets.length == 1) {
+            return new Placement(offsets[0], offsets[0], 1, true);
+        }
+        LongSummaryStatistics landed = Arrays.stream(offsets).summaryStatistics();
+        boolean isOfOneGo = rounds == 1 && Arrays.stream(offsets).distinct().count() == offsets.length;
         return new Placement(landed.getMin(), landed.getMax(), offsets.length, isOfOneGo);
     }
 

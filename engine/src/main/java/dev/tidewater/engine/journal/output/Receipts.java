@@ -17,9 +17,12 @@ public final class Receipts {
     }
 
     Optional<Receipt> findCover(Receipt receipt) {
-        return byPartition.getOrDefault(receipt.partition(), List.of()).stream()
-                .filter(held -> held.covers(receipt))
-                .findFirst();
+        for (Receipt held : byPartition.getOrDefault(receipt.partition(), List.of())) {
+            if (held.covers(receipt)) {
+                return Optional.of(held);
+            }
+        }
+        return Optional.empty();
     }
 
     public void add(Receipt receipt) {
@@ -40,6 +43,8 @@ public final class Receipts {
     }
 
     public List<Receipt> all() {
-        return byPartition.values().stream().flatMap(List::stream).toList();
+        List<Receipt> all = new ArrayList<>();
+        byPartition.values().forEach(all::addAll);
+        return all;
     }
 }

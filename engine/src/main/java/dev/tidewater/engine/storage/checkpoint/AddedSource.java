@@ -56,7 +56,7 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
         return new AddedSource(
                 source,
                 position.advancedTo(advance.offset, advance.watermark)
-                        .withReadEnds(advance.readEnds.stream())
+                        .withReadEnds(advance.readEnds)
                         .stoppingBefore(advance.futureRecord.stream()));
     }
 }

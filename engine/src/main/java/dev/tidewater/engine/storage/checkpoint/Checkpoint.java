@@ -248,6 +248,10 @@ public record Checkpoint(
 
     /** In place of those that it has. Any that its offset has passed are left out. */
     public Checkpoint withReadEnds(Stream<LeaderEpochEnd> ends) {
+        return withReadEnds(ends.toList());
+    }
+
+    public Checkpoint withReadEnds(List<LeaderEpochEnd> ends) {
         return withSource(source.withReadEnds(ends));
     }
 

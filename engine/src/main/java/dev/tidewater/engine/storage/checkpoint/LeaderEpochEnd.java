@@ -24,11 +24,16 @@ public record LeaderEpochEnd(
     }
 
     /** The furthest of each epoch, oldest epoch first, without those that end before an offset. */
-    public static List<LeaderEpochEnd> from(long offset, Stream<LeaderEpochEnd> ends) {
+    public static List<LeaderEpochEnd> from(long offset, List<LeaderEpochEnd> ends) {
+        if (ends.size() == 1) {
+            return ends.getFirst().offset >= offset ? List.copyOf(ends) : List.of();
+        }
         TreeMap<Integer, LeaderEpochEnd> byEpoch = new TreeMap<>();
-        ends.filter(end -> end.offset >= offset)
-                .forEach(end ->
-                        byEpoch.merge(end.leaderEpoch, end, (one, other) -> one.offset > other.offset ? one : other));
+        for (LeaderEpochEnd end : ends) {
+            if (end.offset >= offset) {
+                byEpoch.merge(end.leaderEpoch, end, (one, other) -> one.offset > other.offset ? one : other);
+            }
+        }
         return List.copyOf(byEpoch.values());
     }
 }

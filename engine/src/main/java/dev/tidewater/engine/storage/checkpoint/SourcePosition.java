@@ -61,7 +61,7 @@ public record SourcePosition(
         return at(offset, watermark, leads)
                 .loadingUntil(
                         parts.stream().mapToLong(SourcePosition::loadEnd).max().orElseThrow())
-                .withReadEnds(parts.stream().flatMap(part -> part.readEnds.stream()))
+                .withReadEnds(parts.stream().flatMap(part -> part.readEnds.stream()).toList())
                 .stoppingBefore(parts.stream().flatMap(part -> part.futureRecords.stream()))
                 .withUnreadSince(parts.stream()
                         .mapToLong(SourcePosition::unreadSinceMillis)
@@ -73,14 +73,14 @@ public record SourcePosition(
         return new SourcePosition(
                 newOffset,
                 newWatermark,
-                leads.stream().filter(lead -> lead.offset() > newOffset).toList(),
-                LeaderEpochEnd.from(newOffset, readEnds.stream()),
-                notBefore(newOffset, futureRecords.stream()),
+                keeping(leads, lead -> lead.offset() > newOffset),
+                LeaderEpochEnd.from(newOffset, readEnds),
+                keeping(futureRecords, record -> record.offset() >= newOffset),
                 unreadSinceMillis,
                 loadEnd > newOffset ? loadEnd : 0);
     }
 
-    SourcePosition withReadEnds(Stream<LeaderEpochEnd> ends) {
+    SourcePosition withReadEnds(List<LeaderEpochEnd> ends) {
         return new SourcePosition(
                 offset, watermark, leads, LeaderEpochEnd.from(offset, ends), futureRecords, unreadSinceMillis, loadEnd);
     }
@@ -160,6 +160,11 @@ public record SourcePosition(
             }
         }
         return highest;
+    }
+
+    /** Every commit comes here for every range, nearly always with nothing. */
+    private static <T> List<T> keeping(List<T> items, Predicate<T> isKept) {
+        return items.isEmpty() ? items : items.stream().filter(isKept).toList();
     }
 
     private static List<FutureRecord> notBefore(long offset, Stream<FutureRecord> records) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.input;
 
+import java.util.ArrayList;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import java.util.List;
@@ -21,7 +22,11 @@ record ReadEnds(List<LeaderEpochEnd> ends) {
     }
 
     long furthest() {
-        return ends.stream().mapToLong(LeaderEpochEnd::offset).max().orElse(0);
+        long furthest = ends.isEmpty() ? 0 : Long.MIN_VALUE;
+        for (LeaderEpochEnd end : ends) {
+            furthest = Math.max(furthest, end.offset());
+        }
+        return furthest;
     }
 
     /** Whether records show by themselves that they continue the log that was seen, whatever their read named. */
@@ -47,11 +52,15 @@ record ReadEnds(List<LeaderEpochEnd> ends) {
     /** These and the end of a read that agrees with them, which stands for all that it has passed. */
     ReadEnds after(Records records) {
         long next = records.nextOffset();
-        Stream<LeaderEpochEnd> ahead = ends.stream().filter(end -> end.offset() > next);
-        Stream<LeaderEpochEnd> own = records.leaderEpoch() == Records.NO_EPOCH
-                ? Stream.empty()
-                : Stream.of(new LeaderEpochEnd(
-                        next, records.leaderEpoch(), records.seal().lastBatch()));
-        return new ReadEnds(LeaderEpochEnd.from(next, Stream.concat(ahead, own)));
+        List<LeaderEpochEnd> kept = new ArrayList<>(1);
+        for (LeaderEpochEnd end : ends) {
+            if (end.offset() > next) {
+                kept.add(end);
+            }
+        }
+        if (records.leaderEpoch() != Records.NO_EPOCH) {
+            kept.add(new LeaderEpochEnd(next, records.leaderEpoch(), records.seal().lastBatch()));
+        }
+        return new ReadEnds(LeaderEpochEnd.from(next, kept));
     }
 }
