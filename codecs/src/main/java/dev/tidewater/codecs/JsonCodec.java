@@ -42,6 +42,7 @@ public final class JsonCodec<T> implements Codec<T> {
     private final JsonLosses losses;
     private final boolean sortsSets;
     private final boolean isForKeys;
+    private final boolean isFlatRecord;
 
     /** Made when it is first asked for, and then kept, since declarations are compared by their codecs. */
     private @Nullable JsonCodec<T> forKeys;
@@ -53,6 +54,7 @@ public final class JsonCodec<T> implements Codec<T> {
         this.inputReader = JsonInputs.checkedIn(mapper).readerFor(type);
         this.sortsSets = sortsSets;
         this.isForKeys = isForKeys;
+        this.isFlatRecord = mapper.equals(STRICT) && JsonFlatRecords.isFlat(type, mapper);
         ObjectMapper plain = JsonEmptyObjects.refusedIn(mapper);
         ObjectMapper publishing = isForKeys ? plain : JsonOrderedMaps.keptIn(plain, type);
         // Other programs expect ISO 8601, which has offsets and no regions.
@@ -187,7 +189,9 @@ public final class JsonCodec<T> implements Codec<T> {
                         null);
             }
         }
-        requireReadableTokens(bytes);
+        if (!(isFlatRecord && JsonFlatRecords.isShortAndPlain(bytes))) {
+            requireReadableTokens(bytes);
+        }
         return bytes;
     }
 
