@@ -96,10 +96,6 @@ final class Connection {
         return isOpen() && nanos - openedNanos > 0;
     }
 
-    boolean hasSocket() {
-        return selector.channel(node.idString()) != null;
-    }
-
     boolean isUp() {
         return client.isReady(node, System.currentTimeMillis());
     }

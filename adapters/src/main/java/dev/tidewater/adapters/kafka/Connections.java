@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import org.apache.kafka.common.security.auth.SecurityProtocol;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -60,14 +59,11 @@ final class Connections implements AutoCloseable {
     private final Map<Endpoint, Map<Lane, Pace>> paces = new HashMap<>();
     private final List<Connection> byId = new ArrayList<>();
     private final Set<Connection> busy = new LinkedHashSet<>();
-    private final Set<Connection> toWarm = new LinkedHashSet<>();
-    private final boolean logsIn;
     private final Map<Endpoint, Long> failedMillis = new HashMap<>();
 
     Connections(AdminClientConfig config, Timers timers) {
         this.timers = timers;
         settings = new ClientSettings(config);
-        logsIn = SecurityProtocol.forName(config.getString(AdminClientConfig.SECURITY_PROTOCOL_CONFIG)).name.startsWith("SASL");
         String givenId = config.getString(AdminClientConfig.CLIENT_ID_CONFIG);
         String clientId = givenId.isEmpty() ? "tidewater" : givenId;
         throttles = new Throttles(timers, clientId);
@@ -204,11 +200,7 @@ final class Connections implements AutoCloseable {
     }
 
     void warm(Endpoint broker, Lane lane) {
-        Connection first = all(broker, lane).getFirst();
-        if (!first.hasSocket()) {
-            toWarm.add(first);
-            timers.wakeBy(0);
-        }
+        all(broker, lane).getFirst().warm();
     }
 
     /** Stops waiting for a broker that the cluster has given up on. */
@@ -236,39 +228,15 @@ final class Connections implements AutoCloseable {
                 || busy.stream().anyMatch(each -> each.broker().equals(broker) && each.waitedMillis() > STALL_MILLIS);
     }
 
-    /** Whether any request may have to log in again first, which runs plug-ins that can block. */
-    boolean logsIn() {
-        return logsIn;
-    }
-
-    /** @param mayDial dialling looks a name up, which can block for seconds */
-    void advance(boolean mayDial) {
-        if (mayDial) {
-            toWarm.forEach(Connection::warm);
-            toWarm.clear();
-        }
+    void advance() {
         busy.removeIf(Connection::isIdle);
-        for (Connection connection : List.copyOf(busy)) {
-            if (mayDial || connection.hasSocket()) {
-                connection.advance();
-            }
-        }
-    }
-
-    boolean needsDial() {
-        for (Connection connection : busy) {
-            if (!connection.isIdle() && !connection.hasSocket()) {
-                return true;
-            }
-        }
-        return !toWarm.isEmpty();
+        List.copyOf(busy).forEach(Connection::advance);
     }
 
     /** Sleeps until there is I/O, a timer or a wake-up, and hands out the responses. */
-    void poll(long mostMillis) {
-        long sleepMillis = Math.min(mostMillis, timers.takeSleepMillis());
+    void poll() {
         // NetworkClient would swallow what a callback throws, so it is given none.
-        for (ClientResponse response : client.poll(sleepMillis, System.currentTimeMillis())) {
+        for (ClientResponse response : client.poll(timers.takeSleepMillis(), System.currentTimeMillis())) {
             byId.get(Integer.parseInt(response.destination())).complete(response);
         }
     }

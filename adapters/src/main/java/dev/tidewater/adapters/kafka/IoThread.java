@@ -1,8 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import dev.tidewater.adapters.runtime.EventLoop;
-import java.util.function.LongSupplier;
-import java.util.Optional;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,20 +8,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/**
- * The thread that talks to Kafka, and the two crossings between it and the engine's loop. During an {@link IoLoan} the loop stands in
- * for it, and is then what this package calls the I/O thread.
- */
+/** The thread that talks to Kafka, and the two crossings between it and the engine's loop. */
 final class IoThread implements AutoCloseable {
-    /** Compressing more would take longer than one of the engine's steps. */
-    private static final int MOST_LENT_WRITE_BYTES = 256 << 10;
-
     private final Executor loop;
     private final Timers timers;
     private final Connections connections;
     private final Runnable dispatch;
-    private final LongSupplier unsentBytes;
-    private final Optional<IoLoan> loan;
     private final Thread thread = Thread.ofPlatform().name("kafka-io").daemon().unstarted(this::run);
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
     private final List<Runnable> staged = new ArrayList<>();
@@ -32,15 +21,11 @@ final class IoThread implements AutoCloseable {
     private volatile boolean closed;
 
     /** @param dispatch turns the calls that have gathered into requests; it runs before every sleep */
-    IoThread(Executor loop, Timers timers, Connections connections, LongSupplier unsentBytes, Runnable dispatch) {
+    IoThread(Executor loop, Timers timers, Connections connections, Runnable dispatch) {
         this.loop = loop;
         this.timers = timers;
         this.connections = connections;
         this.dispatch = dispatch;
-        this.unsentBytes = unsentBytes;
-        this.loan = loop instanceof EventLoop engine && !connections.logsIn() && !Boolean.getBoolean("noloan")
-                ? Optional.of(new IoLoan(engine, thread, new LentWork()))
-                : Optional.empty();
     }
 
     void start() {
@@ -50,9 +35,7 @@ final class IoThread implements AutoCloseable {
     void submit(Runnable call) {
         if (!closed) {
             inbox.add(call);
-            if (loan.isEmpty() || !loan.get().isWithCaller()) {
-                connections.wakeUp();
-            }
+            connections.wakeUp();
         }
     }
 
@@ -79,7 +62,6 @@ final class IoThread implements AutoCloseable {
             return;
         }
         closed = true;
-        loan.ifPresent(IoLoan::end);
         connections.wakeUp();
         try {
             thread.join(Connections.TIMEOUT_MILLIS);
@@ -97,13 +79,16 @@ final class IoThread implements AutoCloseable {
     private void run() {
         try (connections) {
             while (!closed) {
-                runCalls();
+                for (Runnable call = inbox.poll(); call != null; call = inbox.poll()) {
+                    call.run();
+                }
+                timers.runDue();
                 dispatch.run();
-                connections.advance(true);
-                postAnswers();
-                connections.poll(Long.MAX_VALUE);
-                postAnswers();
-                loan.ifPresent(IoLoan::lendIfCalm);
+                connections.advance();
+                if (!answers.isEmpty()) {
+                    loop.execute(drain(answers));
+                }
+                connections.poll();
             }
         } catch (RuntimeException | Error failure) {
             // Calls would go unanswered from here on, so the node must not outlive this thread.
@@ -112,49 +97,6 @@ final class IoThread implements AutoCloseable {
                     throw new IllegalStateException("The thread that talks to Kafka failed", failure);
                 });
             }
-        }
-    }
-
-    private void runCalls() {
-        for (Runnable call = inbox.poll(); call != null; call = inbox.poll()) {
-            call.run();
-        }
-        timers.runDue();
-    }
-
-    private void postAnswers() {
-        if (!answers.isEmpty()) {
-            loop.execute(drain(answers));
-        }
-    }
-
-    private final class LentWork implements IoLoan.Work {
-        @Override
-        public boolean sendIfQuick() {
-            runCalls();
-            if (unsentBytes.getAsLong() > MOST_LENT_WRITE_BYTES) {
-                return false;
-            }
-            dispatch.run();
-            connections.advance(false);
-            postAnswers();
-            return !connections.needsDial();
-        }
-
-        @Override
-        public boolean hasCalls() {
-            return !inbox.isEmpty();
-        }
-
-        @Override
-        public void receive(long mostMillis) {
-            connections.poll(mostMillis);
-            postAnswers();
-        }
-
-        @Override
-        public void wakeUp() {
-            connections.wakeUp();
         }
     }
 

@@ -92,7 +92,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         compressors = new Compressors(config.originals());
         fences = new SharedRequests<>(new ProducerFences(connections));
         producers = new SharedRequests<>(new ProducerStates(connections));
-        io = new IoThread(loop, timers, connections, this::unsentBytes, this::dispatch);
+        io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
     /**
@@ -432,10 +432,6 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     private void onIoThread(Runnable call) {
         io.submit(call);
-    }
-
-    private long unsentBytes() {
-        return controlAppends.unsentBytes() + appends.unsentBytes() + publishes.unsentBytes();
     }
 
     private void dispatch() {

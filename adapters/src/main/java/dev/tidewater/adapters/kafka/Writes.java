@@ -123,16 +123,6 @@ final class Writes {
                 : result;
     }
 
-    long unsentBytes() {
-        long bytes = 0;
-        for (Deque<Write> queue : waiting.values()) {
-            for (Write write : queue) {
-                bytes += write.bytes();
-            }
-        }
-        return bytes;
-    }
-
     void dispatch() {
         if (waiting.isEmpty()) {
             return;

@@ -1,7 +1,5 @@
 package dev.tidewater.adapters.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.ProcessorTime;
@@ -31,15 +29,6 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private static final long LONGEST_DELAY_NANOS = Long.MAX_VALUE / 2;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-    /** Where the loop spends the time between its turns, such as a selector whose sockets it serves meanwhile. */
-    public interface Sleeper {
-        /** Is called on the loop after each turn, with 0 if more is waiting. It may return early. */
-        void sleep(long mostNanos);
-
-        /** Ends the present sleep, or else the next. Is called on any thread. */
-        void wakeUp();
-    }
-
     private record Timer(long dueNanos, long number, Runnable action) implements Comparable<Timer> {
         @Override
         public int compareTo(Timer other) {
@@ -54,12 +43,10 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private final Consumer<Throwable> onCrash;
     private final Thread thread;
     private final ProcessorMeter processor = new ProcessorMeter();
-    private final Sleeper parking = new Parking();
-    private final AtomicReference<Sleeper> sleeper = new AtomicReference<>(parking);
     private long timersScheduled;
     private long actionStartNanos;
     private volatile long idleNanos;
-    private volatile @Nullable Sleeper sleepingIn;
+    private volatile boolean parked;
     private volatile boolean stopped;
 
     /** Starts the thread. If an action throws, nothing further runs, and {@code onCrash} hears of it on that thread. */
@@ -121,17 +108,9 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
             return;
         }
         mail.add(action);
-        wakeUp();
-    }
-
-    /** Has the loop sleep in this from its next turn on, unless it has another already. May be called on any thread. */
-    public boolean addSleeper(Sleeper added) {
-        return sleeper.compareAndSet(parking, added);
-    }
-
-    /** The loop may call it once more. May be called on any thread. */
-    public void removeSleeper(Sleeper added) {
-        sleeper.compareAndSet(added, parking);
+        if (parked) {
+            LockSupport.unpark(thread);
+        }
     }
 
     /** Stops after the action in hand. Waiting mail and timers never run. */
@@ -139,7 +118,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     public void close() {
         stopped = true;
         processor.close();
-        wakeUp();
+        LockSupport.unpark(thread);
         try {
             if (!isCurrent() && !thread.join(CLOSE_TIMEOUT)) {
                 LOG.warn("Thread {} is stuck in an action and did not stop", thread.getName());
@@ -149,7 +128,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
         }
     }
 
-    public boolean isCurrent() {
+    private boolean isCurrent() {
         return Thread.currentThread().equals(thread);
     }
 
@@ -209,40 +188,18 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private void parkIfIdle() {
         Timer next = timers.peek();
         long parkNanos = next == null ? LONGEST_DELAY_NANOS : next.dueNanos() - actionStartNanos;
-        Sleeper present = sleeper.get();
-        if (parkNanos <= 0 && present.equals(parking)) {
+        if (parkNanos <= 0) {
             return;
         }
-        // A poster adds mail and then reads the field. We do the reverse, so one of us sees the other.
-        sleepingIn = present;
-        long mostNanos = mail.isEmpty() && !stopped ? Math.max(0, parkNanos) : 0;
-        if (mostNanos == 0) {
-            sleepingIn = null;
+        // A poster adds mail and then reads the flag. We do the reverse, so one of us sees the other.
+        parked = true;
+        if (mail.isEmpty() && !stopped) {
+            // An interrupt left by a job's function would turn every park into a spin.
+            Thread.interrupted();
+            LockSupport.parkNanos(this, parkNanos);
+            // Whatever it overslept was a wait for a core.
+            idleNanos += Math.min(parkNanos, nanos() - actionStartNanos);
         }
-        // An interrupt left by a job's function would turn every park into a spin, and close a sleeper's socket.
-        Thread.interrupted();
-        present.sleep(mostNanos);
-        // Whatever it overslept was a wait for a core.
-        idleNanos += Math.min(mostNanos, nanos() - actionStartNanos);
-        sleepingIn = null;
-    }
-
-    private void wakeUp() {
-        Sleeper present = sleepingIn;
-        if (present != null) {
-            present.wakeUp();
-        }
-    }
-
-    private final class Parking implements Sleeper {
-        @Override
-        public void sleep(long mostNanos) {
-            LockSupport.parkNanos(EventLoop.this, mostNanos);
-        }
-
-        @Override
-        public void wakeUp() {
-            LockSupport.unpark(thread);
-        }
+        parked = false;
     }
 }

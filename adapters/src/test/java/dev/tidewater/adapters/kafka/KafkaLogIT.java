@@ -91,7 +91,7 @@ class KafkaLogIT extends LogContract {
         Brokers brokers = new Brokers(KafkaLog.bootstrapAddresses(new AdminClientConfig(kafka.config)), connections);
         Routes routes = new Routes(brokers, connections, timers);
         Writes writes = new Writes(Lane.PUBLISH, routes, connections, new BrokerClock(() -> new Moment(0, 0)), timers);
-        IoThread io = new IoThread(kafka.loop, timers, connections, () -> 0, () -> {
+        IoThread io = new IoThread(kafka.loop, timers, connections, () -> {
             writes.dispatch();
             routes.dispatch();
         });
