@@ -20,6 +20,14 @@ final class ZstdFrames implements BatchCompressor, AutoCloseable {
 
     private static final int LEVEL = 1;
     private static final int SMALL_BYTES = 128 << 10;
+
+    /** The level's own table has up to 128 KB, which have left the processor's cache by the next commit and are cleared for each batch. */
+    private static final int SMALL_HASH_LOG = 11;
+
+    /** Shorter matches, as among digits, cost time and save nothing. */
+    private static final int SMALL_MIN_MATCH = 6;
+
+    private static final int LEVELS_OWN = 0;
     private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
     private @Nullable ZstdCompressCtx context;
@@ -65,6 +73,8 @@ final class ZstdFrames implements BatchCompressor, AutoCloseable {
         if (context == null) {
             context = new ZstdCompressCtx().setLevel(LEVEL);
         }
+        context.setHashLog(length <= SMALL_BYTES ? SMALL_HASH_LOG : LEVELS_OWN)
+                .setMinMatch(length <= SMALL_BYTES ? SMALL_MIN_MATCH : LEVELS_OWN);
         int packed = context.compressByteArray(
                 out.array(), out.arrayOffset() + out.position(), out.remaining(), source, offset, length);
         out.position(out.position() + packed);
