@@ -116,6 +116,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
+- [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), and [a third](runs/third-reading-after-f82a90be.md)
 

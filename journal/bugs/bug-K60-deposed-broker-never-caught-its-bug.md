@@ -13,7 +13,7 @@ The operations `deposed-broker`, `quota` and `compacted-output` of `tidewater ch
 - **`compacted-output`.** For a producer that it remembers, Kafka keeps the last batch's header, so the job never has to reason about the holes.
 
 ## Fix
-There are [new drills](../../docs/guarantees.md#operations), which come only by name, so that old seeds mean what they did. The three old operations are as mild as before. Each drill was run once on a build without the safeguard, and on one with it.
+There are [new drills](../../verify/README.md#operations), which come only by name, so that old seeds mean what they did. The three old operations are as mild as before. Each drill was run once on a build without the safeguard, and on one with it.
 
 | drill | what was taken out | the drill found |
 | --- | --- | --- |

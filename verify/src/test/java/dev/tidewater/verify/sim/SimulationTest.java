@@ -247,7 +247,7 @@ class SimulationTest {
 
     /** So that a trap cannot lose its counter unnoticed. */
     private static List<String> countersOfTheTraps() throws IOException {
-        List<String> counters = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()
+        List<String> counters = Files.readAllLines(Path.of("README.md")).stream()
                 .dropWhile(line -> !line.equals("| trap | counters |"))
                 .skip(2)
                 .takeWhile(line -> line.startsWith("|"))
