@@ -47,6 +47,9 @@ public interface Engine {
     /** Gives the command, and returns without waiting for its effect. The clock runs from the call. */
     void rescale(int workers) throws InterruptedException;
 
+    /** Says that the input is about to get so many partitions, if the engine wants to know. */
+    default void announcePartitions(int partitions) throws InterruptedException {}
+
     /** Takes a worker away without warning, disk and all, and returns its name. In a move, it takes a source. */
     String fail(Failure failure) throws InterruptedException;
 

@@ -129,6 +129,15 @@ final class Tidewater implements Engine {
     }
 
     @Override
+    public void announcePartitions(int partitions) throws InterruptedException {
+        try {
+            api().announcePartitions(partitions);
+        } catch (IOException e) {
+            throw new BenchException("the announcement of " + partitions + " partitions was not accepted: " + e, e);
+        }
+    }
+
+    @Override
     public void rescale(int workers) throws InterruptedException {
         beforeRescale = status().active();
         wantedWorkers = workers;

@@ -93,11 +93,20 @@ final class TidewaterApi {
 
     /** Returns the number of the plan. */
     long rescale(int workers) throws IOException, InterruptedException {
-        HttpRequest.Builder request = credentials
-                .request(base.resolve("/v1/rescale"))
+        return JSON.readTree(post("/v1/rescale", "{\"workers\":" + workers + "}"))
+                .path("plan")
+                .asLong();
+    }
+
+    void announcePartitions(int partitions) throws IOException, InterruptedException {
+        post("/v1/follow-input", "{\"partition_counts\":[" + partitions + "],\"confirm\":true}");
+    }
+
+    private String post(String path, String json) throws IOException, InterruptedException {
+        return send(credentials
+                .request(base.resolve(path))
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString("{\"workers\":" + workers + "}"));
-        return JSON.readTree(send(request)).path("plan").asLong();
+                .POST(HttpRequest.BodyPublishers.ofString(json)));
     }
 
     private String send(HttpRequest.Builder request) throws IOException, InterruptedException {

@@ -29,6 +29,9 @@ public sealed interface Cue {
     /** Only the run's usual live traffic goes on. */
     record Calm() implements Cue {}
 
+    /** The input has got so many partitions. The lanes learn that one after another, this far apart. */
+    record Spread(int partitions, long startMicros, long apartMicros) implements Cue {}
+
     /** Live traffic stops. */
     record Stop() implements Cue {}
 

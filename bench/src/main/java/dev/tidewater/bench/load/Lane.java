@@ -36,6 +36,12 @@ final class Lane {
     private final List<Feed> feeds = new CopyOnWriteArrayList<>();
     private final Map<TopicPartition, Long> checkedOffsets = new ConcurrentHashMap<>();
 
+    private volatile int nextPartitions;
+    private volatile long learnsAtMicros = Long.MAX_VALUE;
+
+    /** The number of partitions that it sends by, or 0 while that is the ledger's. */
+    private int grownPartitions;
+
     Lane(LoadSpec spec, List<Integer> partitions, Ledger ledger, MeterClock clock, Kafka kafka, Threads threads) {
         this.ledger = ledger;
         this.draw = Draw.of(spec, ledger);
@@ -64,7 +70,17 @@ final class Lane {
         return checkedOffsets;
     }
 
+    void spreadOver(int partitions, long atMicros) {
+        nextPartitions = partitions;
+        learnsAtMicros = atMicros;
+    }
+
     void sendStep() {
+        if (nextPartitions != grownPartitions && WallClock.micros() >= learnsAtMicros) {
+            // Kafka keeps no order between partitions for a producer that does not wait.
+            producer.flush();
+            grownPartitions = nextPartitions;
+        }
         boolean behind = false;
         for (Feed feed : feeds) {
             behind |= sendDue(feed);
@@ -108,9 +124,10 @@ final class Lane {
             ledger.sending(next.index(), next.event(), scheduledMicros, nowMicros);
             int meter = ledger.meter(next.index());
             byte[] value = json.encode(meter, next.event());
+            int partition =
+                    grownPartitions == 0 ? ledger.partition(next.index()) : MeterKeys.partition(meter, grownPartitions);
             var _ = producer.send(
-                    new ProducerRecord<>(Kafka.READINGS, ledger.partition(next.index()), MeterKeys.key(meter), value),
-                    onAcknowledged);
+                    new ProducerRecord<>(Kafka.READINGS, partition, MeterKeys.key(meter), value), onAcknowledged);
         }
         return true;
     }

@@ -124,6 +124,11 @@ public final class Load implements Workload {
     }
 
     @Override
+    public void growInput(int count) throws InterruptedException {
+        brokers.grow(Kafka.READINGS, count);
+    }
+
+    @Override
     public int unreadyShards() {
         return cues.map(heard -> spec.shard().count() - heard.readyShards()).orElse(0);
     }
@@ -249,6 +254,11 @@ public final class Load implements Workload {
             case Cue.Calm _ -> {
                 stopSurges();
                 redraw(spec.traffic());
+            }
+            case Cue.Spread(int count, long startMicros, long apartMicros) -> {
+                for (int i = 0; i < lanes.size(); i++) {
+                    lanes.get(i).spreadOver(count, startMicros + i * apartMicros);
+                }
             }
             case Cue.Stop _ -> stopLive();
             case Cue.End _ -> {

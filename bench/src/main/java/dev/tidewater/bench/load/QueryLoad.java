@@ -154,8 +154,14 @@ public final class QueryLoad implements Workload {
                 ended = true;
             }
             case Cue.Ready _ -> {}
-            case Cue.QuarterHour _, Cue.Backlog _, Cue.Sweep _, Cue.Surges _, Cue.Redraw _, Cue.Calm _, Cue.Stop _ ->
-                throw new IllegalArgumentException(cue + " is only for the metering job");
+            case Cue.QuarterHour _,
+                    Cue.Backlog _,
+                    Cue.Sweep _,
+                    Cue.Surges _,
+                    Cue.Redraw _,
+                    Cue.Calm _,
+                    Cue.Spread _,
+                    Cue.Stop _ -> throw new IllegalArgumentException(cue + " is only for the metering job");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.bench.load;
 import dev.tidewater.bench.check.Answers;
 import dev.tidewater.bench.check.Findings;
 import dev.tidewater.bench.check.Timeline;
+import dev.tidewater.bench.engine.BenchException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -15,6 +16,11 @@ public interface Workload {
     String outputTopic();
 
     Findings findings();
+
+    /** Adds partitions to the input. The senders go on as before until a {@link Cue.Spread}. */
+    default void growInput(int partitions) throws InterruptedException {
+        throw new BenchException("this load cannot send to an input that grows");
+    }
 
     List<Timeline> timelines();
 

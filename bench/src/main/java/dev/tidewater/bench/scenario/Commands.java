@@ -36,6 +36,7 @@ public final class Commands {
                         new Moves.Small(),
                         new Moves.Share(),
                         new DoubleRescale(),
+                        new MorePartitions(),
                         new Busy(),
                         new Faults(),
                         new Sick(),

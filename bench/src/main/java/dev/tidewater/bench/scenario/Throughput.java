@@ -46,19 +46,24 @@ final class Throughput extends Scenario {
 
     @Override
     void play(Run run) throws InterruptedException {
-        run.announce("Draining a backlog that is topped up as it shrinks");
-        run.load().give(new Cue.Backlog(backlog));
-        run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);
-        double drainRate =
-                run.watch("backlog", Stretch.Kind.BACKLOG, drain).cost().eventsPerSecond();
-        if (run.load().sent() - run.load().answered() < backlog / options.shard.count() / 2) {
-            run.note("caveat: the sender could not keep up a backlog, so the engine can do more; add --lanes");
-        }
-        run.drain();
+        double drainRate = drainBacklog(run, options, backlog, drain).cost().eventsPerSecond();
         double rate = holdRate != null ? holdRate : STEP_DOWN * drainRate;
         for (int attempt = 0; attempt < ATTEMPTS && hold.toSeconds() > 0 && !holds(run, rate); attempt++) {
             rate *= STEP_DOWN;
         }
+    }
+
+    /** Returns the stretch that was measured, once every event has been answered. */
+    static Stretch drainBacklog(Run run, Options options, long backlog, Duration length) throws InterruptedException {
+        run.announce("Draining a backlog that is topped up as it shrinks");
+        run.load().give(new Cue.Backlog(backlog));
+        run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);
+        Stretch stretch = run.watch("backlog", Stretch.Kind.BACKLOG, length);
+        if (run.load().sent() - run.load().answered() < backlog / options.shard.count() / 2) {
+            run.note("caveat: the sender could not keep up a backlog, so the engine can do more; add --lanes");
+        }
+        run.drain();
+        return stretch;
     }
 
     private boolean holds(Run run, double rate) throws InterruptedException {

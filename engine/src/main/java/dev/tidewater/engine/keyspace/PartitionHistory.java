@@ -99,7 +99,7 @@ public final class PartitionHistory {
             SortedSet<Integer> arrivals = new TreeSet<>();
             // Each partition comes up twice. If its keys can have been in several before, these two differ in that.
             for (long hash = home; hash < 2L * homes() * counts[generation]; hash += homes()) {
-                if (hash % counts[generation] != hash % counts[generation - 1]) {
+                if (wasMissed(generation) || hash % counts[generation] != hash % counts[generation - 1]) {
                     arrivals.add((int) (hash % counts[generation]));
                 }
             }
@@ -122,24 +122,30 @@ public final class PartitionHistory {
 
     /** Whether some number puts a key in a partition. */
     public boolean explains(Partitioner partitioner, byte[] bytes, int offset, int length, int partition) {
-        return generationOf(Keys.hashBy(partitioner, bytes, offset, length), partition, growths.size()) >= 0;
+        int hash = Keys.hashBy(partitioner, bytes, offset, length);
+        for (int generation = growths.size(); generation >= 0; generation--) {
+            if (places(generation, hash, partition)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean places(int generation, int hash, int partition) {
+        return Integer.remainderUnsigned(hash, counts[generation]) == partition;
     }
 
     /**
-     * The generation in which a key last came to a partition, or -1 if it has never been there.
+     * The generation in which a key last came to a partition, or -1 if no number that the job saw has put it there.
      *
      * @param latest the last generation that counts
      */
     int generationOf(int hash, int partition, int latest) {
         int generation = latest;
-        while (generation >= 0
-                && (Integer.remainderUnsigned(hash, counts[generation]) != partition || wasMissed(generation))) {
+        while (generation >= 0 && (!places(generation, hash, partition) || wasMissed(generation))) {
             generation--;
         }
-        for (int missed = 1; generation < 0 && missed <= latest; missed++) {
-            generation = Integer.remainderUnsigned(hash, counts[missed]) == partition ? missed : -1;
-        }
-        while (generation > 0 && Integer.remainderUnsigned(hash, counts[generation - 1]) == partition) {
+        while (generation > 0 && places(generation - 1, hash, partition)) {
             generation--;
         }
         return generation;

@@ -40,6 +40,13 @@ public final class SourceFilter {
         }
         int placement = Keys.hashBy(partitioner, bytes, keyStart, keyLength);
         int generation = history.generationOf(placement, source.partition(), growthsBefore(hash, offset));
+        for (int missed = 1; generation < 0 && missed <= starts.size(); missed++) {
+            if (history.wasMissed(missed)
+                    && history.places(missed, placement, source.partition())
+                    && hasStarted(missed, hash, offset)) {
+                generation = missed;
+            }
+        }
         return generation < 0
                 ? takesStrays
                 : generation == source.generation() && Integer.remainderUnsigned(placement, history.homes()) == home;
@@ -47,11 +54,14 @@ public final class SourceFilter {
 
     private int growthsBefore(int hash, long offset) {
         int count = starts.size();
-        while (offset < lastStart
-                && count > 0
-                && offset < starts.get(count - 1).floorEntry(hash).getValue()) {
+        while (count > 0 && (history.wasMissed(count) || !hasStarted(count, hash, offset))) {
             count--;
         }
         return count;
+    }
+
+    private boolean hasStarted(int generation, int hash, long offset) {
+        return offset >= lastStart
+                || offset >= starts.get(generation - 1).floorEntry(hash).getValue();
     }
 }

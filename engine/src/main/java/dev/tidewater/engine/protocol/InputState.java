@@ -8,6 +8,7 @@ import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * What the control log says about the topic that one stage reads. Partitions are numbered as Kafka numbers them.
@@ -24,6 +25,7 @@ import java.util.Optional;
  * @param verdicts on schemas that the job does not know
  * @param loadsVersions whether late records before its backlog's ends keep their own times
  * @param growths the steps in which the topic has gained partitions since the job began, oldest first
+ * @param countsKnownUpTo an operator has said that the job has missed no number of partitions below this one
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -36,7 +38,8 @@ public record InputState(
         @Field(210) Optional<TableLoad> tableLoad,
         @Field(250) List<SchemaVerdict> verdicts,
         @Field(value = 251, optional = true) boolean loadsVersions,
-        @Field(380) List<Growth> growths) {
+        @Field(380) List<Growth> growths,
+        @Field(value = 700, optional = true) int countsKnownUpTo) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
         this(
                 topicId,
@@ -49,7 +52,8 @@ public record InputState(
                 Optional.empty(),
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                0);
     }
 
     /** An offset in one partition. */
@@ -94,78 +98,43 @@ public record InputState(
     }
 
     public InputState withUnread(List<Position> positions) {
-        return new InputState(
-                topicId,
-                List.copyOf(positions),
-                truncated,
-                resets,
-                backlogEnds,
-                awaits,
-                lateEnds,
-                tableLoad,
-                verdicts,
-                loadsVersions,
-                growths);
+        return edited(copy -> copy.unread = List.copyOf(positions));
+    }
+
+    public InputState withTruncated(List<Integer> partitions) {
+        return edited(copy -> copy.truncated = List.copyOf(partitions));
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
-        return new InputState(
-                topicId,
-                unread,
-                truncated,
-                resets,
-                List.copyOf(positions),
-                awaits,
-                lateEnds,
-                tableLoad,
-                verdicts,
-                loadsVersions,
-                growths);
+        return edited(copy -> copy.backlogEnds = List.copyOf(positions));
     }
 
     public InputState withAwaits(List<Integer> stages) {
-        return new InputState(
-                topicId,
-                unread,
-                truncated,
-                resets,
-                backlogEnds,
-                List.copyOf(stages),
-                lateEnds,
-                tableLoad,
-                verdicts,
-                loadsVersions,
-                growths);
+        return edited(copy -> copy.awaits = List.copyOf(stages));
     }
 
     public InputState withLateEnds(List<Position> positions) {
-        return new InputState(
-                topicId,
-                unread,
-                truncated,
-                resets,
-                backlogEnds,
-                awaits,
-                List.copyOf(positions),
-                tableLoad,
-                verdicts,
-                loadsVersions,
-                growths);
+        return edited(copy -> copy.lateEnds = List.copyOf(positions));
     }
 
     public InputState withTableLoad(Optional<TableLoad> load) {
-        return new InputState(
-                topicId,
-                unread,
-                truncated,
-                resets,
-                backlogEnds,
-                awaits,
-                lateEnds,
-                load,
-                verdicts,
-                loadsVersions,
-                growths);
+        return edited(copy -> copy.tableLoad = load);
+    }
+
+    public InputState withVerdicts(List<SchemaVerdict> all) {
+        return edited(copy -> copy.verdicts = List.copyOf(all));
+    }
+
+    public InputState withLoadsVersions(boolean loads) {
+        return edited(copy -> copy.loadsVersions = loads);
+    }
+
+    public InputState withGrowths(List<Growth> steps) {
+        return edited(copy -> copy.growths = List.copyOf(steps));
+    }
+
+    public InputState withCountsKnownUpTo(int count) {
+        return edited(copy -> copy.countsKnownUpTo = count);
     }
 
     public List<TableLoad.Preload> preloads() {
@@ -174,41 +143,6 @@ public record InputState(
 
     public Optional<TableLoad.Preload> preloadOf(int partition) {
         return preloads().isEmpty() ? Optional.empty() : Optional.of(preloads().get(partition));
-    }
-
-    public InputState withVerdicts(List<SchemaVerdict> all) {
-        return new InputState(
-                topicId,
-                unread,
-                truncated,
-                resets,
-                backlogEnds,
-                awaits,
-                lateEnds,
-                tableLoad,
-                List.copyOf(all),
-                loadsVersions,
-                growths);
-    }
-
-    public InputState withLoadsVersions(boolean loads) {
-        return new InputState(
-                topicId, unread, truncated, resets, backlogEnds, awaits, lateEnds, tableLoad, verdicts, loads, growths);
-    }
-
-    public InputState withGrowths(List<Growth> steps) {
-        return new InputState(
-                topicId,
-                unread,
-                truncated,
-                resets,
-                backlogEnds,
-                awaits,
-                lateEnds,
-                tableLoad,
-                verdicts,
-                loadsVersions,
-                List.copyOf(steps));
     }
 
     /** Whether the stage's ranges are between their last epochs from before a growth and their first after it. */
@@ -226,5 +160,41 @@ public record InputState(
                 .mapToLong(Position::offset)
                 .findAny()
                 .orElse(0);
+    }
+
+    private InputState edited(Consumer<Copy> edit) {
+        Copy copy = new Copy();
+        edit.accept(copy);
+        return copy.toState();
+    }
+
+    /** The fields that change by themselves. */
+    private final class Copy {
+        List<Position> unread = unread();
+        List<Integer> truncated = truncated();
+        List<Position> backlogEnds = backlogEnds();
+        List<Integer> awaits = awaits();
+        List<Position> lateEnds = lateEnds();
+        Optional<TableLoad> tableLoad = tableLoad();
+        List<SchemaVerdict> verdicts = verdicts();
+        boolean loadsVersions = loadsVersions();
+        List<Growth> growths = growths();
+        int countsKnownUpTo = countsKnownUpTo();
+
+        InputState toState() {
+            return new InputState(
+                    topicId,
+                    unread,
+                    truncated,
+                    resets,
+                    backlogEnds,
+                    awaits,
+                    lateEnds,
+                    tableLoad,
+                    verdicts,
+                    loadsVersions,
+                    growths,
+                    countsKnownUpTo);
+        }
     }
 }

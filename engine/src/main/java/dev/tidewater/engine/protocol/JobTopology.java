@@ -147,6 +147,15 @@ public record JobTopology(
                     : state.growths().getLast().partitions();
         }
 
+        /** The numbers of partitions that the topic may have had unnoticed, and that a producer may still send by. */
+        public IntStream countsInDoubt() {
+            return history()
+                    .countsInBetween()
+                    .filter(count -> count > state.countsKnownUpTo()
+                            && state.growths().stream()
+                                    .noneMatch(growth -> growth.isComplete() && growth.partitions() > count));
+        }
+
         public Input with(InputState newState) {
             return new Input(stage, topic, partitions, timers, newState, appendedIds, firstId);
         }

@@ -99,8 +99,8 @@ public sealed interface Remedy {
      * Has a stage read the partitions that its input has gained, although the job cannot be sure of each key's order.
      *
      * @param stage may be empty if the job has only one
-     * @param counts every number of partitions that the topic has had since the one that the job reads by. If there are none, those that
-     *     workers have seen
+     * @param counts every number of partitions that the topic has had and the job does not know, or the one that it is about to get. If there
+     *     are none, those that workers have seen
      */
     @Case(380)
     record FollowInput(@Field(1) String stage, @Field(2) List<Integer> counts) implements Remedy {}

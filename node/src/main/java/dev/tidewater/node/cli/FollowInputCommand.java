@@ -25,7 +25,7 @@ final class FollowInputCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "N",
             description =
-                    "Each number of partitions that the topic has had since, as in 50,60. Default: those that workers have seen.")
+                    "Each number of partitions that the topic has had since, as in 50,60, or the one that it is about to get. Default: those that workers have seen.")
     private @Nullable List<Integer> counts;
 
     @ArgGroup(multiplicity = "1")

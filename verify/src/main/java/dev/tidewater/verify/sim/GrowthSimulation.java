@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ final class GrowthSimulation extends Simulation {
     private static final Logger LOG = LoggerFactory.getLogger(GrowthSimulation.class);
 
     private final Dice dice;
+    private final Dice briefCounts = new Dice(~seed);
     private final Tallies.Shape shape;
     private final Cluster cluster;
     private final SimKafka kafka;
@@ -217,9 +219,21 @@ final class GrowthSimulation extends Simulation {
 
     private void growTo(int count) {
         LOG.info("the input goes from {} partitions to {}", counts.getLast(), count);
+        // With event time, the records of a missed number may be late. After an earlier growth, they may put keys'
+        // order in doubt.
+        boolean mayBeBrief = !shape.isTimed() && counts.size() == 1;
+        List<Integer> brief = IntStream.range(counts.getLast() + 1, count)
+                .filter(_ -> mayBeBrief && briefCounts.chance(0.3))
+                .boxed()
+                .toList();
+        counts.addAll(brief);
         counts.add(count);
         kafka.growUnevenly(Tallies.INPUT, count, dice.spread(Timeline.MILLIS, 3 * Timeline.SECONDS));
         senders.learnWithin(dice.spread(Timeline.MILLIS, scenario.stormNanos()));
+        for (int missed : brief) {
+            world.coverage().reached(GrowthSituation.SENT_BY_A_BRIEF_NUMBER);
+            IntStream.range(0, briefCounts.between(1, 20)).forEach(_ -> senders.sendBy(missed));
+        }
     }
 
     /** Only a multiple keeps each key's order whatever producers believe. Any other number comes once the job has caught up with them all. */
@@ -266,9 +280,7 @@ final class GrowthSimulation extends Simulation {
             if (life.operator.status().stream()
                     .flatMap(job -> job.problems().stream())
                     .anyMatch(problem -> problem.is(InputProblem.INPUT_GREW))) {
-                Remedy follow = new Remedy.FollowInput(
-                        Tallies.INPUT,
-                        counts.stream().filter(count -> count > life.followed).toList());
+                Remedy follow = new Remedy.FollowInput(Tallies.INPUT, List.copyOf(counts));
                 life.operator.client().remedy(follow, true, answer -> LOG.info("{}: {}", follow, answer));
             }
             answerTheJob();

@@ -51,6 +51,7 @@ class GrowingInputTest {
     private final World world = World.create(new Dice(1).fork());
     private final GrowthChecker checker = new GrowthChecker(UNTIMED, world.coverage());
     private final List<String> deadLetters = new ArrayList<>();
+    private final List<Integer> counted = new ArrayList<>();
     private Cluster cluster;
     private Operator operator;
     private GrowthSenders senders;
@@ -126,31 +127,77 @@ class GrowingInputTest {
 
     @Test
     void aProducerThatGoesByANumberWhichCameAndWentUnseenBlocksItsRangesUntilThatIsTakenUp() {
-        start(Tallies.job(UNTIMED, scenario.partitioner()));
-        List<Integer> counted = new ArrayList<>();
-        cluster.kafka().observe((partition, _, entry) -> {
-            if (partition.topic().equals(Tallies.RESULTS)) {
-                String result = new String(Objects.requireNonNull(entry.value()), StandardCharsets.UTF_8);
-                counted.add(Integer.parseInt(result.split(" ", -1)[1]));
-            }
-        });
+        startCounting();
         grow(6);
         senders.learn(1);
         grow(12);
         senders.learn(2);
         awaitNoProblem();
-
         IntStream.range(0, 3000).forEach(event -> senders.send(event % 3, "k" + event / 3));
-        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy())
-                .contains("tidewater follow-input --stage tallied --partition-counts 6");
-        world.timeline().runFor(5 * SECONDS);
-        assertThat(follow(true, 6).text()).contains("stay in the dead letters");
-        awaitNoProblem();
 
-        assertThat(deadLetters.size()).isBetween(1, 12 * scenario.workers());
-        assertThat(Stream.concat(counted.stream(), deadLetters.stream().map(Tallies::idOf))
-                        .sorted())
-                .containsExactlyElementsOf(IntStream.range(0, 3000).boxed().toList());
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).text()).containsPattern("unless the topic had (5 or )?6");
+        world.timeline().runFor(5 * SECONDS);
+        assertThat(follow(true, 6).text()).contains("from 4 to 6 to 12");
+        awaitNoProblem();
+        assertCountedOnce(3000);
+    }
+
+    @Test
+    void twoNumbersThatComeToLightAfterAFurtherGrowthLoseNoRecord() {
+        startCounting();
+        grow(6);
+        senders.learn(1);
+        grow(9);
+        senders.learn(2);
+        grow(12);
+        awaitNoProblem();
+        IntStream.range(0, 600).forEach(event -> senders.send(event % 3, "k" + event / 3));
+        awaitProblem(InputProblem.INPUT_GREW);
+        grow(24);
+        world.timeline().runFor(5 * SECONDS);
+
+        assertThat(follow(true, 6, 9).text()).contains("from 4 to 6 to 9 to 12 to 24");
+        awaitNoProblem();
+        assertCountedOnce(600);
+    }
+
+    @Test
+    void aStrayThatFitsANumberInBetweenHoldsOnlyItsRangeUntilTheAdviceIsFollowed() {
+        startCounting();
+        grow(6);
+        awaitNoProblem();
+        produce(5, senders.keyIn(0), "fits no number");
+        await("its rejection", () -> deadLetters.size() == 1);
+
+        produceByFive("fits five");
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater follow-input --stage tallied");
+        senders.send(0, senders.keyIn(1));
+        await("another range's event", () -> counted.size() == 1);
+        assertThat(deadLetters).hasSize(1);
+
+        assertThat(follow(true).text()).contains("from 4 to 6.", "rejected as misplaced");
+        awaitNoProblem();
+        assertThat(deadLetters).containsExactly("fits no number", "fits five");
+    }
+
+    @Test
+    void noStrayBlocksAGrowthThatWasAnnounced() {
+        startCounting();
+        assertThat(follow(true, 6).text()).contains("goes from 4 to 6");
+        grow(6);
+        produceByFive("stray");
+        await("its rejection", () -> deadLetters.size() == 1);
+    }
+
+    @Test
+    void anAnnouncementSaysNothingOfAGrowthToAnotherNumber() {
+        startCounting();
+        follow(true, 60);
+        grow(6);
+        produceByFive("in doubt");
+        world.timeline().runFor(10 * SECONDS);
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).text()).contains("had 5 partitions");
+        assertThat(deadLetters).isEmpty();
     }
 
     @Test
@@ -289,6 +336,33 @@ class GrowingInputTest {
         cluster.kafka().observe(checker);
         senders.touchEverything();
         awaitResults();
+    }
+
+    /** Without the checker, which would insist on each producer's order and know no stray. */
+    private void startCounting() {
+        start(Tallies.job(UNTIMED, scenario.partitioner()));
+        cluster.kafka().observe((partition, _, entry) -> {
+            if (partition.topic().equals(Tallies.RESULTS)) {
+                String result = new String(Objects.requireNonNull(entry.value()), StandardCharsets.UTF_8);
+                counted.add(Integer.parseInt(result.split(" ", -1)[1]));
+            }
+        });
+    }
+
+    private void assertCountedOnce(int events) {
+        assertThat(deadLetters).isEmpty();
+        assertThat(counted.stream().sorted())
+                .containsExactlyElementsOf(IntStream.range(0, events).boxed().toList());
+    }
+
+    /** A record that five partitions would place, but neither four nor six. */
+    private void produceByFive(String value) {
+        String key = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "k" + number)
+                .filter(each -> scenario.partitionOf(each, 5) == 4 && scenario.partitionOf(each, 6) != 4)
+                .findFirst()
+                .orElseThrow();
+        produce(4, key, value);
     }
 
     private void start(Job job) {

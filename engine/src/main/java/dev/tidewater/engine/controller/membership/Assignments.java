@@ -105,6 +105,9 @@ public final class Assignments {
             case ControlEvent.InputChanged(int stage, InputState input)
             when !input.growths()
                     .equals(state.layout().inputs().get(stage).state().growths()) -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when input.countsKnownUpTo()
+                    != state.layout().inputs().get(stage).state().countsKnownUpTo() -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
                         .forEach(partition ->

@@ -25,8 +25,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -97,59 +99,89 @@ public final class GrowthFollower {
                 .distinct()
                 .sorted()
                 .toList();
-        List<Integer> unknown = request.counts().stream()
-                .filter(count -> !input.history().hasHad(count))
-                .toList();
-        if (seen.isEmpty()
-                && unknown.size() == 1
-                && input.history().countsInBetween().anyMatch(unknown::contains)) {
-            return assessMissed(stage, unknown.getFirst());
+        List<Integer> given = request.counts().isEmpty() ? seen : request.counts();
+        int present = seen.isEmpty() ? input.topicPartitions() : seen.getLast();
+        if (seen.isEmpty() && given.size() == 1 && given.getFirst() > present) {
+            return assessAnnounced(stage, given.getFirst());
         }
-        if (seen.isEmpty()) {
+        if (!given.containsAll(seen)
+                || !given.equals(given.stream().distinct().sorted().toList())
+                || given.stream().anyMatch(count -> count < 1 || count > present)) {
+            return new Assessment.Refused(
+                    "give each number of partitions that topic %s has had after %d, in order, up to its present %d. Workers have seen %s"
+                            .formatted(input.topic(), input.partitions(), present, seen));
+        }
+        List<Integer> missed = input.history()
+                .countsInBetween()
+                .filter(given::contains)
+                .boxed()
+                .toList();
+        List<Integer> further =
+                given.stream().filter(count -> count > input.topicPartitions()).toList();
+        if (seen.isEmpty()
+                && missed.isEmpty()
+                && input.countsInDoubt().findAny().isEmpty()) {
             return new Assessment.Refused("no worker has seen topic " + input.topic() + " with more than the "
                     + input.topicPartitions() + " partitions that the job reads");
         }
-        List<Integer> counts = request.counts().isEmpty()
-                ? seen
-                : request.counts().stream()
-                        .dropWhile(count -> count == input.topicPartitions())
-                        .toList();
-        if (!counts.containsAll(seen)
-                || !counts.equals(counts.stream().distinct().sorted().toList())
-                || counts.getFirst() <= input.topicPartitions()
-                || !counts.getLast().equals(seen.getLast())) {
-            return new Assessment.Refused(
-                    "give each number of partitions that topic %s has had after %d, in order, up to its present %d. Workers have seen %s"
-                            .formatted(input.topic(), input.topicPartitions(), seen.getLast(), seen));
-        }
         if (!isReady(stage)) {
             return notReady(input);
         }
+        // Whoever only lets a blocked stage go on is asked again if a record then points to another number.
+        boolean vouches = seen.isEmpty() || !request.counts().isEmpty();
         StringJoiner text = new StringJoiner(" ");
         text.add("Stage %s reads all %d partitions of %s, and keeps its state."
-                .formatted(input.stage(), counts.getLast(), input.topic()));
-        if (!wereAllSeen(stage, sightings, seen)) {
+                .formatted(input.stage(), present, input.topic()));
+        if (vouches || !wereAllSeen(stage, sightings, seen)) {
             text.add(
-                    ("The job may have missed a number of partitions, and takes it that the topic went from %d to %s. If it has had others, give them all with"
-                                    + " --partition-counts, or records that were sent by those are rejected as misplaced or applied out of order.")
+                    ("The job may have missed a number of partitions, and takes it that the topic went from %s. If it has had others, give them all with"
+                                    + " --partition-counts, or records that were sent by those %s.")
                             .formatted(
-                                    input.topicPartitions(),
-                                    counts.stream().map(String::valueOf).collect(Collectors.joining(" to "))));
+                                    describeSteps(input, given),
+                                    vouches
+                                            ? "are rejected as misplaced"
+                                            : "block the stage again, and may then apply out of order"));
         }
-        doubtAboutOrder(stage, counts).ifPresent(text::add);
-        return new Assessment.Possible(text.toString(), () -> propose(stage, counts));
+        if (!missed.isEmpty()) {
+            text.add(
+                    "Records that were sent by a missed number now count, unless they are in the dead letters already."
+                            + " The job may have applied later events of the same producers and keys, or closed windows, before them.");
+        }
+        doubtAboutOrder(stage, further).ifPresent(text::add);
+        List<Integer> steps = Stream.concat(
+                        missed.stream().flatMap(count -> Stream.of(count, input.topicPartitions())), further.stream())
+                .toList();
+        return new Assessment.Possible(text.toString(), () -> {
+            if (!steps.isEmpty()) {
+                propose(stage, steps);
+            }
+            if (vouches) {
+                logCountsKnownUpTo(stage, present);
+            }
+        });
     }
 
-    private Assessment assessMissed(int stage, int count) {
+    /** An operator says what the topic's next number will be, so that the job need not ask. */
+    private Assessment assessAnnounced(int stage, int count) {
         JobTopology.Input input = inputOf(stage);
-        if (!isReady(stage)) {
-            return notReady(input);
-        }
         return new Assessment.Possible(
-                ("Stage %s also takes the records of %s that were sent by %d partitions, and keeps its state. Those that it has rejected stay in the dead letters."
-                                + " It may have applied later events of the same producers and keys, or closed windows, before the rest.")
-                        .formatted(input.stage(), input.topic(), count),
-                () -> propose(stage, List.of(count, input.topicPartitions())));
+                ("No worker has seen topic %s with %d partitions yet. Stage %s takes it that the topic goes from %s, with no other number in between."
+                                + " It rejects a record that fits none of those without asking.")
+                        .formatted(input.topic(), count, input.stage(), describeSteps(input, List.of(count))),
+                () -> logCountsKnownUpTo(stage, count));
+    }
+
+    private static String describeSteps(JobTopology.Input input, List<Integer> others) {
+        SortedSet<Integer> counts = new TreeSet<>(others);
+        counts.add(input.partitions());
+        input.state().growths().forEach(growth -> counts.add(growth.partitions()));
+        return counts.tailSet(input.partitions()).stream().map(String::valueOf).collect(Collectors.joining(" to "));
+    }
+
+    private void logCountsKnownUpTo(int stage, int count) {
+        context.decisions()
+                .decide(new ControlEvent.InputChanged(
+                        stage, inputOf(stage).state().withCountsKnownUpTo(count)));
     }
 
     private static Assessment notReady(JobTopology.Input input) {
@@ -222,6 +254,10 @@ public final class GrowthFollower {
                 input.topicPartitions(),
                 counts);
         decide(stage, growths);
+        if (input.state().countsKnownUpTo() > counts.getLast()) {
+            // The topic has not done what was announced.
+            logCountsKnownUpTo(stage, input.topicPartitions());
+        }
         planning.renew(
                 epochsOf(stage).filter(EpochState::isCurrent).toList(),
                 "read " + counts.getLast() + " partitions of " + input.topic());
@@ -244,13 +280,24 @@ public final class GrowthFollower {
             for (int i = 0; i < growths.size(); i++) {
                 if (growths.get(i).awaitsStarts()) {
                     List<Growth.Start> starts = history.wasMissed(i + 1)
-                            ? GrowthStarts.afterStrays(closings, ids, history, growths.get(i - 1))
+                            ? GrowthStarts.afterStrays(
+                                    closings,
+                                    ids,
+                                    history,
+                                    firstBeyond(growths, growths.get(i).partitions()))
                             : GrowthStarts.after(closings, ids);
                     started.set(i, growths.get(i).startingAt(starts));
                 }
             }
             decide(stage, started);
         }
+    }
+
+    private static Growth firstBeyond(List<Growth> growths, int count) {
+        return growths.stream()
+                .filter(growth -> growth.partitions() > count)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void decide(int stage, List<Growth> growths) {

@@ -31,7 +31,7 @@ final class GrowthStarts {
 
     /**
      * For a number that was missed. Its records were strays so far, so only the sources that take those have passed any. It cannot count
-     * sooner than the growth before it does.
+     * sooner than the growth that passed over it does.
      */
     static List<Growth.Start> afterStrays(
             List<Checkpoint> closings, PartitionIds ids, PartitionHistory history, Growth before) {

@@ -118,7 +118,8 @@ final class InputResets {
                         .map(verdict -> rewound(verdict, resets))
                         .toList(),
                 before.loadsVersions(),
-                before.growths().stream().map(growth -> rewound(growth, resets)).toList());
+                before.growths().stream().map(growth -> rewound(growth, resets)).toList(),
+                before.countsKnownUpTo());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()

@@ -52,21 +52,7 @@ final class InputWatch {
         if (!input.truncated().contains(index)) {
             List<Integer> truncated =
                     Stream.concat(input.truncated().stream(), Stream.of(index)).toList();
-            context.decisions()
-                    .decide(new ControlEvent.InputChanged(
-                            stage,
-                            new InputState(
-                                    input.topicId(),
-                                    input.unread(),
-                                    truncated,
-                                    input.resets(),
-                                    input.backlogEnds(),
-                                    input.awaits(),
-                                    input.lateEnds(),
-                                    input.tableLoad(),
-                                    input.verdicts(),
-                                    input.loadsVersions(),
-                                    input.growths())));
+            context.decisions().decide(new ControlEvent.InputChanged(stage, input.withTruncated(truncated)));
         }
     }
 

@@ -199,7 +199,7 @@ public final class InputFetcher {
 
     public PlacementWatch placementOf(Stage<?, ?> stage, int partition) {
         return placements.of(
-                stage, layout.inputs().get(layout.stageOf(partition)).history());
+                stage, layout.inputs().get(layout.stageOf(partition)).topicPartitions());
     }
 
     public InputQueue open(Range range, long offsetHint) {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.input;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -78,6 +79,10 @@ final class InputProblems {
                         + " others at their offsets. The log of the worker that found it says from where. To go on, run '"
                         + command + "'";
         return InputProblem.INPUT_TRUNCATED.of(partition, text).withRemedy(command);
+    }
+
+    static String follow(String stage) {
+        return "tidewater follow-input --stage " + CallSite.quoted(stage);
     }
 
     private static String reset(String stage, String position) {

@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.GrowthSighting;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.InputProblem;
@@ -245,7 +244,7 @@ public final class PartitionCheck {
     private Problem growth() {
         String count = counts.latest() > input.topicPartitions() ? Integer.toString(counts.latest()) : "more";
         if (counts.canFollow()) {
-            String command = "tidewater follow-input --stage " + CallSite.quoted(input.stage());
+            String command = InputProblems.follow(input.stage());
             return InputProblem.INPUT_GREW
                     .of(
                             input.topic(),

@@ -1,11 +1,9 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.MisplacedKeys;
-import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
@@ -13,7 +11,7 @@ import java.util.Optional;
 
 /**
  * Says when the misplaced records that one worker rejects for a stage are more than strays: either another client's hash fits them, or
- * they are a large share of the input. They are rejected all the same, unless they fit a number of partitions that the job has missed.
+ * they are a large share of the input. They are rejected all the same.
  */
 public final class PlacementWatch {
     /** Longer than the alert for an unhealthy job waits, so that a sender which runs once a day is noticed too. */
@@ -29,41 +27,29 @@ public final class PlacementWatch {
     private static final int MAX_UNEXPLAINED_KEYS = 64;
 
     private final Stage<?, ?> stage;
-    private PartitionHistory history;
+    private int partitions;
     private MisplacedKeys keys;
     private long placed;
     private long misplaced;
     private long halvedNanos;
 
-    /** A number of partitions by which some producer surely sends, and which the job has not seen; or 0. */
-    private int missedCount;
-
     private boolean hasNews;
     private boolean isTroubled;
     private long foundNanos;
-    private Optional<MisplacedKeys.Placement> culprit = Optional.empty();
+    private Optional<Partitioner> culprit = Optional.empty();
 
-    PlacementWatch(Stage<?, ?> stage, PartitionHistory history, long nowNanos) {
+    PlacementWatch(Stage<?, ?> stage, int partitions, long nowNanos) {
         this.stage = stage;
-        this.history = history;
-        this.keys = newKeys();
+        this.partitions = partitions;
+        this.keys = new MisplacedKeys(partitions);
         this.halvedNanos = nowNanos;
     }
 
-    void follow(PartitionHistory latest) {
-        if (latest.growths().size() > history.growths().size()) {
-            history = latest;
-            missedCount = latest.hasHad(missedCount) ? 0 : missedCount;
-            keys = newKeys();
+    void follow(int latestPartitions) {
+        if (latestPartitions > partitions) {
+            partitions = latestPartitions;
+            keys = new MisplacedKeys(partitions);
         }
-    }
-
-    private MisplacedKeys newKeys() {
-        return new MisplacedKeys(
-                history.partitions(),
-                history.countsInBetween()
-                        .mapToObj(count -> new MisplacedKeys.Placement(stage.partitioner(), count))
-                        .toList());
     }
 
     public void onPlaced() {
@@ -75,37 +61,6 @@ public final class PlacementWatch {
         misplaced++;
         hasNews = true;
         keys.add(records.data(), records.keyStarts()[index], records.keyLengths()[index], partition);
-        if (history.hasGrown() && missedCount == 0) {
-            // At once, since a tick can hold thousands of such records.
-            Optional<MisplacedKeys.Placement> found = keys.placement();
-            missedCount = found.map(MisplacedKeys.Placement::partitions)
-                    .filter(count -> !history.hasHad(count))
-                    .orElse(0);
-            keys = missedCount > 0 || (found.isEmpty() && keys.count() >= MAX_UNEXPLAINED_KEYS) ? newKeys() : keys;
-        }
-    }
-
-    /** Why a misplaced record must wait rather than be rejected, if it must. */
-    public Optional<Problem> objectionToRejecting(Records records, int index, int partition) {
-        if (missedCount == 0
-                || Keys.partition(
-                                stage.partitioner(),
-                                records.data(),
-                                records.keyStarts()[index],
-                                records.keyLengths()[index],
-                                missedCount)
-                        != partition) {
-            return Optional.empty();
-        }
-        String command = "tidewater follow-input --stage %s --partition-counts %d"
-                .formatted(CallSite.quoted(stage.name()), missedCount);
-        return Optional.of(InputProblem.INPUT_GREW
-                .of(
-                        stage.input(),
-                        ("a producer spreads the records of topic %s over %d partitions, a number that the job has not seen it have."
-                                        + " The first few were rejected as misplaced. To take the rest, run '%s', and then send those dead letters again")
-                                .formatted(stage.input(), missedCount, command))
-                .withRemedy(command));
     }
 
     void tick(long nowNanos) {
@@ -126,9 +81,9 @@ public final class PlacementWatch {
     }
 
     private void judge(long nowNanos) {
-        Optional<MisplacedKeys.Placement> explanation = keys.placement();
+        Optional<Partitioner> explanation = keys.explanation();
         if (explanation.isPresent() || keys.count() >= MAX_UNEXPLAINED_KEYS) {
-            keys = newKeys();
+            keys = new MisplacedKeys(partitions);
         }
         if (explanation.isPresent()
                 || (misplaced >= MIN_MISPLACED && misplaced > (placed + misplaced) * MAX_STRAY_SHARE)) {
@@ -144,8 +99,7 @@ public final class PlacementWatch {
         if (!isTroubled) {
             return Optional.empty();
         }
-        String cause = culprit.map(way ->
-                        "a producer partitions them by " + way.partitioner().name())
+        String cause = culprit.map(hash -> "a producer partitions them by " + hash.name())
                 .orElse("over a third of them are in the wrong partition");
         String text =
                 ("rejects records of topic %1$s, since %2$s, and stage %3$s expects %4$s. Have the producers use %4$s and send"

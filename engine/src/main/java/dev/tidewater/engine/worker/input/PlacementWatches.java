@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.List;
@@ -17,10 +16,10 @@ public final class PlacementWatches {
         this.loop = loop;
     }
 
-    PlacementWatch of(Stage<?, ?> stage, PartitionHistory history) {
+    PlacementWatch of(Stage<?, ?> stage, int partitions) {
         PlacementWatch watch =
-                byStage.computeIfAbsent(stage.name(), _ -> new PlacementWatch(stage, history, loop.nanos()));
-        watch.follow(history);
+                byStage.computeIfAbsent(stage.name(), _ -> new PlacementWatch(stage, partitions, loop.nanos()));
+        watch.follow(partitions);
         return watch;
     }
 

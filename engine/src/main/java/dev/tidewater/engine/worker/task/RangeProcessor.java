@@ -36,6 +36,7 @@ import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.MissedCounts;
 import dev.tidewater.engine.worker.input.PlacementWatch;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
@@ -578,8 +579,11 @@ public final class RangeProcessor {
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
-        Optional<Problem> objection = placement.objectionToRejecting(
-                batch.records(), index, siteOfHead().partition().index());
+        Optional<Problem> objection = MissedCounts.objectionToRejecting(
+                workshop.inputs().layout(),
+                workshop.stages().of(batch.partition()).stage().partitioner(),
+                batch,
+                index);
         if (objection.isPresent()) {
             blockage.block(siteOfHead(), objection.get(), null);
             return false;

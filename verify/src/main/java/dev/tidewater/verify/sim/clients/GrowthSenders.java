@@ -115,6 +115,13 @@ public final class GrowthSenders {
         produce(new Sent(checker.nextId(), producer, key, world.timeline().wallMillis(), false), partition);
     }
 
+    /** As a producer that learnt a number which the topic had only for a moment. Its key is new, since no order is promised for it. */
+    public void sendBy(int count) {
+        int id = checker.nextId();
+        String key = "brief" + id;
+        produce(new Sent(id, 0, key, world.timeline().wallMillis(), false), scenario.partitionOf(key, count));
+    }
+
     private void sendStray() {
         int id = checker.nextId();
         produce(new Sent(id, 0, "stray" + id, world.timeline().wallMillis(), true), dice.below(partitions()));
