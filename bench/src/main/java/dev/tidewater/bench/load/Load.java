@@ -124,13 +124,16 @@ public final class Load implements Workload {
     }
 
     @Override
+
     public void growInput(int count) throws InterruptedException {
         brokers.grow(Kafka.READINGS, count);
     }
 
     @Override
-    public int unreadyShards() {
-        return cues.map(heard -> spec.shard().count() - heard.readyShards()).orElse(0);
+    public int shardsBefore(Cue.Milestone milestone) {
+        return cues.map(heard -> spec.shard().count() - heard.shardsAt(milestone))
+                .orElse(0);
+
     }
 
     @Override
