@@ -1,5 +1,6 @@
 // An input grows twice. Two producers send one key, and each learns of a growth when it pleases. The key's range reads it from up to
 // three partitions, and may fail over. The key may stay where it is, move on, or come back to the partition that it had left.
+// In some runs there is only one producer, and the range sends a mark of its progress to a join.
 
 mtype = {
     waitForEarlier,      // without it: inOrder
@@ -8,7 +9,9 @@ mtype = {
     checkEveryRead,      // without it: inOrder
     askBeforeComeback,   // without it: inOrder
     startWhereStopped,   // without it: exactlyOnce
-    commitEverySource    // without it: exactlyOnce
+    commitEverySource,   // without it: exactlyOnce
+    markEverySource,     // without it: marksHold
+    denyAfterAsking      // without it: marksHold
 }
 
 // The first producer sends events 0 to 2, each after the last was acknowledged. The second sends event 3.
@@ -17,7 +20,7 @@ mtype = {
 #define FAULTS 2
 #include "common.h"
 
-bool inOrder = true, exactlyOnce = true, finishes = true;
+bool inOrder = true, exactlyOnce = true, marksHold = true, finishes = true;
 
 // The key's partition by each number that the topic has, which number that is now, and which the job reads by.
 byte place[3], grown, followed;
@@ -32,9 +35,13 @@ byte applied, committedApplied;
 // The gate of a generation: how far it is open, and the question that is under way or waits to be met.
 byte cleared[3], seen[3], ends[3 * 3], step[3];
 
+// A mark that is being made: the events that had been acknowledged by its time, and the ends that the range must reach.
+byte markStep, acknowledged, marked, markEnds[3];
+
 #define IDLE 0
 #define SEEN 1
 #define ASKED 2
+#define DENIED 3
 
 #define exists(g) ((g) <= followed && ((g) == 0 || place[g] != place[greater(g, 1) - 1]))
 #define comesBack (place[2] == place[0] && place[1] != place[0])
@@ -57,7 +64,13 @@ inline closeGates() {
     ends[3] = 0; ends[6] = 0; ends[7] = 0
 }
 
+inline forgetMark() {
+    markStep = IDLE; marked = 0;
+    markEnds[0] = 0; markEnds[1] = 0; markEnds[2] = 0
+}
+
 inline newEpoch() {
+    forgetMark();
     applied = committedApplied;
     offset[0] = committedOffset[0];
     offset[1] = committedOffset[1];
@@ -79,6 +92,7 @@ end:
     :: d_step { sent[p] < (p == 0 -> OF_FIRST : 1) ->
         log[EVENTS * place[believed[p]] + length[place[believed[p]]]] = p * OF_FIRST + sent[p];
         length[place[believed[p]]]++;
+        acknowledged = acknowledged | bitOf(p * OF_FIRST + sent[p]);
         sent[p]++
     }
     od
@@ -109,6 +123,24 @@ end:
     :: d_step { step[g] == SEEN && faults > 0 && !has(confirmedEnds) -> faults--; ask(g, 1) }
     :: d_step { step[g] == ASKED && isMetBy(g, 0) && isMetBy(g, 1) -> cleared[g] = seen[g]; step[g] = IDLE }
     od
+}
+
+#define endFor(g) (exists(g) && ((g) == 0 || has(markEverySource)) -> length[place[g]] : 0)
+
+proctype marker() {
+end:
+    d_step {
+        marked = acknowledged;
+        markEnds[0] = endFor(0); markEnds[1] = endFor(1); markEnds[2] = endFor(2);
+        markStep = ASKED
+    };
+endDenial:
+    d_step { markStep == ASKED && (followed == grown || !has(denyAfterAsking)) -> markStep = DENIED };
+endReach:
+    d_step { markStep == DENIED && offset[0] >= markEnds[0] && offset[1] >= markEnds[1] && offset[2] >= markEnds[2] ->
+        promise(marksHold, subset(marked, applied));
+        forgetMark()
+    }
 }
 
 proctype job() {
@@ -143,9 +175,10 @@ init {
     atomic {
         if :: place[1] = 0 :: place[1] = 1 fi;
         if :: place[2] = 0 :: place[2] = 1 :: place[2] = 2 fi;
-        run producer(0); run producer(1);
+        run producer(0);
+        if :: run producer(1) :: run marker() fi;
         run source(0); run source(1); run source(2);
         run job(); run administrator()
     }
-    timeout -> promise(finishes, committedApplied == bitOf(EVENTS) - 1 && followed == 2)
+    timeout -> promise(finishes, sent[0] == OF_FIRST && committedApplied == acknowledged && followed == 2)
 }

@@ -124,7 +124,6 @@ public final class Load implements Workload {
     }
 
     @Override
-
     public void growInput(int count) throws InterruptedException {
         brokers.grow(Kafka.READINGS, count);
     }
@@ -133,7 +132,6 @@ public final class Load implements Workload {
     public int shardsBefore(Cue.Milestone milestone) {
         return cues.map(heard -> spec.shard().count() - heard.shardsAt(milestone))
                 .orElse(0);
-
     }
 
     @Override

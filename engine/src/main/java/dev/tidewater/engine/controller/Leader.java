@@ -314,6 +314,7 @@ final class Leader implements RpcEndpoint.Handler {
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);
+            remedies.onReport(report);
             floors.onReport(term, report.settledFloors());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());

@@ -56,6 +56,10 @@ final class TableWaits {
         long askedNanos;
         int questions;
         boolean allAnswered;
+
+        long endOf(int partition) {
+            return ends.getOrDefault(partition, Long.MAX_VALUE);
+        }
     }
 
     private final LeaderContext context;
@@ -123,7 +127,7 @@ final class TableWaits {
             progress.resets = inputOf(awaited).state().resets();
             progress.ends.clear();
         }
-        if (progress.ends.size() < inputOf(awaited).partitions()) {
+        if (progress.ends.size() < inputOf(awaited).topicPartitions()) {
             findEnds(awaited, progress, partition -> !progress.ends.containsKey(partition));
         } else if (state.savingUnderWay().isEmpty()
                 && tenuresOf(awaited).allMatch(tenure -> hasReached(tenure, progress))) {
@@ -142,7 +146,7 @@ final class TableWaits {
 
     private void findEnds(int stage, Progress progress, IntPredicate which) {
         List<Integer> asked =
-                state.layout().partitionsOf(stage).filter(which).boxed().toList();
+                state.layout().sourcesOf(stage).filter(which).boxed().toList();
         progress.questions = asked.size();
         progress.askedNanos = context.nanos();
         for (int partition : asked) {
@@ -158,7 +162,7 @@ final class TableWaits {
     private boolean hasReached(EpochState tenure, Progress progress) {
         return roster.isAlive(tenure.owner())
                 && roster.statusOf(tenure)
-                        .filter(range -> range.offset() >= endOf(tenure, progress))
+                        .filter(range -> range.hasReached(progress::endOf))
                         .isPresent();
     }
 
@@ -167,7 +171,8 @@ final class TableWaits {
         Map<Term, List<Request.Reach>> reaches = new TreeMap<>();
         tenuresOf(stage)
                 .forEach(tenure -> reaches.computeIfAbsent(tenure.owner(), _ -> new ArrayList<>())
-                        .add(new Request.Reach(tenure.epoch(), endOf(tenure, progress))));
+                        .add(new Request.Reach(
+                                tenure.epoch(), progress.endOf(tenure.range().partition()))));
         progress.questions = reaches.size();
         progress.allAnswered = true;
         long attempt = context.ports().random().nextLong();
@@ -190,10 +195,6 @@ final class TableWaits {
                         }
                     });
         });
-    }
-
-    private static long endOf(EpochState tenure, Progress progress) {
-        return progress.ends.getOrDefault(tenure.range().partition(), Long.MAX_VALUE);
     }
 
     private Stream<EpochState> tenuresOf(int stage) {

@@ -1,7 +1,6 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
@@ -278,9 +277,7 @@ public record JobTopology(
 
     /** Whether an id is that of a partition which some stage reads. */
     public boolean reads(int partition) {
-        return IntStream.range(0, inputs.size())
-                .anyMatch(stage -> IntStream.range(0, inputs.get(stage).topicPartitions())
-                        .anyMatch(index -> ids.idOfSource(stage, index) == partition));
+        return IntStream.range(0, inputs.size()).flatMap(this::sourcesOf).anyMatch(id -> id == partition);
     }
 
     /** The id of the partition that one of a range's sources reads. */
@@ -293,22 +290,16 @@ public record JobTopology(
         return inputs.get(stage).history().homesReading(index).map(home -> partitionOf(stage, home));
     }
 
-    /**
-     * Whether a stage can go on when its input gains partitions. A table cannot, and nor can a stage that tells a join how far it has
-     * read.
-     */
-    public boolean canFollowGrowth(Job job, Stage<?, ?> stage) {
-        return has(Feature.GROWING_INPUTS)
-                && !stage.isInternal()
-                && !stage.takesTombstones()
-                && !stage.readsTable()
-                && !leadsToJoin(job, stage);
+    /** The ids of all the partitions that a stage reads, in the order of their numbers in Kafka. */
+    public IntStream sourcesOf(int stage) {
+        return IntStream.range(0, inputs.get(stage).topicPartitions()).map(index -> ids.idOfSource(stage, index));
     }
 
-    private static boolean leadsToJoin(Job job, Stage<?, ?> stage) {
-        return stage.tableLookup() != null
-                || job.stages().stream()
-                        .anyMatch(later -> job.sendersTo(later).contains(stage) && leadsToJoin(job, later));
+    /** Whether a stage can go on when its input gains partitions. A growth cannot start at an offset in a preload file. */
+    public boolean canFollowGrowth(Job job, int stage) {
+        return has(Feature.GROWING_INPUTS)
+                && !job.stages().get(stage).isInternal()
+                && inputs.get(stage).state().preloads().isEmpty();
     }
 
     /** Of all stages together. */

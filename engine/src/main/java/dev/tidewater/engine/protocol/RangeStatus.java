@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -218,6 +219,11 @@ public record RangeStatus(
     /** One for each of its sources, also if it has only one. */
     public List<SourceStatus> bySource() {
         return sources.isEmpty() ? List.of(new SourceStatus(range.partition(), offset, lag, reading)) : sources;
+    }
+
+    /** Whether each of its sources has committed all before the end that is given for its partition's id. */
+    public boolean hasReached(IntToLongFunction ends) {
+        return bySource().stream().allMatch(source -> source.offset() >= ends.applyAsLong(source.partition()));
     }
 
     /** Those of its sources that read the partition with this id. */

@@ -134,11 +134,7 @@ final class ProgressRounds {
         isRoundOwed = false;
         for (RangeTask range : ranges) {
             if (range.whileOpen().map(RangeProcessor::progress).orElse(null) instanceof ConfirmedEnds ends) {
-                ends.ask(
-                        context.facilities().ports(),
-                        context.inputs().layout().source(range.range().partition()),
-                        isWanted,
-                        context.wake());
+                ends.ask(context.facilities().ports(), context.inputs().layout(), isWanted, context.wake());
             }
         }
     }

@@ -157,8 +157,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
-        inputs.followGrowthOf(
-                stage -> inputs.layout().canFollowGrowth(job, job.stages().get(stage)), link::reportSoon);
+        inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         BroadcastCopies broadcasts = BroadcastCopies.of(job, ports, this::wake);
         Stages stages = new Stages(
                 job,

@@ -8,7 +8,6 @@ import dev.tidewater.engine.protocol.CommittedOffsets;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -16,6 +15,7 @@ import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.GrowthChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.clients.GrowthAnswers;
 import dev.tidewater.verify.sim.clients.GrowthSenders;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -159,7 +159,7 @@ final class GrowthSimulation extends Simulation {
         cluster.start();
         patience.await("the job to be created", () -> unless(life.followed > 0, "it is not"));
         senders.start();
-        answerTheJob();
+        new GrowthAnswers(timeline(), dice, () -> life.operator, Tallies.INPUT, counts).start();
         watchGroupOffsets();
         life.storm();
         runForPartOfTheStorm();
@@ -272,19 +272,6 @@ final class GrowthSimulation extends Simulation {
                     () -> unless(life.followed == counts.getLast(), "it reads " + life.followed + " partitions"));
             life.storm();
         }
-    }
-
-    /** Gives the true numbers, but only after the job has had time to go on by itself. */
-    private void answerTheJob() {
-        timeline().after(dice.spread(Timeline.SECONDS, 10 * Timeline.SECONDS), () -> {
-            if (life.operator.status().stream()
-                    .flatMap(job -> job.problems().stream())
-                    .anyMatch(problem -> problem.is(InputProblem.INPUT_GREW))) {
-                Remedy follow = new Remedy.FollowInput(Tallies.INPUT, List.copyOf(counts));
-                life.operator.client().remedy(follow, true, answer -> LOG.info("{}: {}", follow, answer));
-            }
-            answerTheJob();
-        });
     }
 
     private SavepointId stop() {

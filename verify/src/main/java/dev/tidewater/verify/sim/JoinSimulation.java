@@ -8,6 +8,7 @@ import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.check.SaveObserver;
 import dev.tidewater.verify.sim.clients.BillingSenders;
+import dev.tidewater.verify.sim.clients.GrowthAnswers;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Fault;
@@ -18,6 +19,7 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -31,16 +33,22 @@ import org.slf4j.LoggerFactory;
 final class JoinSimulation extends Simulation implements SaveObserver {
     private static final Logger LOG = LoggerFactory.getLogger(JoinSimulation.class);
 
-    private final boolean stops;
+    enum Twist {
+        NONE,
+        STOP,
+        GROWTH
+    }
+
+    private final Twist twist;
     private final Billing.Shape shape;
     private final Cluster cluster;
     private final JoinChecker checker = new JoinChecker();
     private final BillingSenders senders;
     private final Patience patience;
 
-    JoinSimulation(long seed, boolean stops) {
+    JoinSimulation(long seed, Twist twist) {
         super(seed);
-        this.stops = stops;
+        this.twist = twist;
         Dice dice = world.dice();
         shape = new Billing.Shape(dice.pick(List.of(Billing.PlanRoute.values())), dice.chance(0.4), dice.chance(0.4));
         cluster = new Cluster(world, scenario, _ -> Billing.job(shape, scenario.partitioner()));
@@ -59,7 +67,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         LOG.info("seed {}: {} {}", seed, shape, scenario);
         cluster.kafka().observe(checker);
 
-        if (stops) {
+        if (twist == Twist.STOP) {
             stopAndRestore();
         } else {
             storm();
@@ -81,6 +89,9 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         nemesis.start();
         // A table then seems to be at its end, and is not.
         timeline().after(world.dice().uniform(0, scenario.stormNanos()), () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
+        if (twist == Twist.GROWTH) {
+            List.of(Billing.USES, Billing.PLANS, Billing.RATES).forEach(topic -> growInTheStorm(topic, operator));
+        }
         timeline().runFor(scenario.stormNanos());
         LOG.info("the faults stop");
         operator.stop();
@@ -92,6 +103,18 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         if (!cluster.startedAtLatestLevel() || world.dice().chance(0.5)) {
             blackOut();
         }
+    }
+
+    private void growInTheStorm(String topic, Operator operator) {
+        Dice dice = world.dice().fork();
+        List<Integer> counts = new ArrayList<>(List.of(scenario.partitions()));
+        timeline().after(dice.uniform(0, scenario.stormNanos()), () -> {
+            counts.add(scenario.partitions() + dice.between(1, 4));
+            LOG.info("topic {} has {} partitions", topic, counts.getLast());
+            cluster.kafka().growUnevenly(topic, counts.getLast(), dice.spread(Timeline.MILLIS, 3 * Timeline.SECONDS));
+            timeline().after(dice.spread(Timeline.MILLIS, scenario.stormNanos()), () -> senders.learn(topic));
+            new GrowthAnswers(timeline(), dice, () -> operator, topic, counts).start();
+        });
     }
 
     /** A job whose level has been raised must get right all that is sent once it has caught up. */

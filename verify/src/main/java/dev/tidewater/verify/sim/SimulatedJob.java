@@ -40,9 +40,11 @@ enum SimulatedJob {
     /** The same for {@link #SAVED_ALARMS}. */
     STOPPED_ALARMS(seed -> new SavedAlarmsSimulation(seed, true)),
     /** Events are joined with two tables, whose rows keep changing. */
-    JOINS(seed -> new JoinSimulation(seed, false)),
+    JOINS(seed -> new JoinSimulation(seed, JoinSimulation.Twist.NONE)),
     /** The same job is stopped at a savepoint, and its heir finds a backlog. */
-    STOPPED_JOINS(seed -> new JoinSimulation(seed, true)),
+    STOPPED_JOINS(seed -> new JoinSimulation(seed, JoinSimulation.Twist.STOP)),
+    /** The same job's stream and both its tables gain partitions. */
+    GROWING_JOINS(seed -> new JoinSimulation(seed, JoinSimulation.Twist.GROWTH)),
     /** Upgrades add and drop stages, timers, an input and outputs. */
     GRAPHS(GraphSimulation::new),
 

@@ -297,18 +297,6 @@ class GrowingInputTest {
     }
 
     @Test
-    void aTableStaysBlocked() {
-        start(Job.reading(Tallies.INPUT, Codecs.STRING, Codecs.STRING)
-                .takingTombstones()
-                .process((_, _, _) -> {}));
-
-        grow(8);
-
-        assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater savepoint take --stop");
-        assertThat(follow(true).text()).contains("cannot follow");
-    }
-
-    @Test
     void aStageThatIsNotPartitionedByKeyAsksUnlessTheNumberIsAMultiple() {
         start(Job.reading(Tallies.INPUT, Codecs.STRING, Codecs.STRING)
                 .partitionedBy(Partitioner.NONE)

@@ -167,6 +167,14 @@ class SimulationTest {
     }
 
     @Test
+    void aJoinSeesTheRowsOfItsTimeWhileItsStreamAndTablesGainPartitions() {
+        assertThat(Campaign.run(SimulatedJob.GROWING_JOINS, 1, 20, CORES, _ -> {})
+                        .failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void aJobFollowsItsInputToMorePartitionsAndKeepsEachProducersOrder() {
         Campaign campaign = Campaign.run(SimulatedJob.GROWTH, 1, 100, CORES, _ -> {});
 

@@ -46,9 +46,6 @@ public final class GraphOfferer {
         Optional<String> refusal = Optional.empty();
         Optional<NextGraph> ready = Optional.empty();
 
-        /** An input can gain partitions at any time, so this is worked out again and again. */
-        Optional<String> ofGrowth = Optional.empty();
-
         Attempt(long nonce, int fromVersion, String change) {
             this.nonce = nonce;
             this.fromVersion = fromVersion;
@@ -100,7 +97,6 @@ public final class GraphOfferer {
                 .isEmpty()) {
             prepare(new GraphDiff(writers.getLast(), job), state.layout());
         }
-        attempt.ifPresent(it -> it.ofGrowth = obstacleOfGrowth(state.layout()));
     }
 
     public boolean isOffering() {
@@ -112,8 +108,7 @@ public final class GraphOfferer {
         return state.isCreated()
                 && state.layout().inputs().stream()
                         .noneMatch(input -> input.state().isGrowing())
-                && attempt.filter(it -> it.ofGrowth.isEmpty())
-                        .filter(it -> state.graph()
+                && attempt.filter(it -> state.graph()
                                 .drain()
                                 .filter(drain -> drain.isComplete() && drain.offer() == it.nonce)
                                 .isPresent())
@@ -133,29 +128,13 @@ public final class GraphOfferer {
     }
 
     private Optional<Problem> hindranceTo(Attempt it) {
-        if (it.ready.isPresent() && it.ofGrowth.isEmpty()) {
+        if (it.ready.isPresent()) {
             return Optional.empty();
         }
         return Optional.of(it.refusal
-                .or(() -> it.ofGrowth)
                 .map(why -> UpgradeProblem.GRAPH_CHANGE_REFUSED.of(topics.job(), why))
                 .orElse(UpgradeProblem.GRAPH_CHANGE_WAITING.of(
                         topics.job(), "its controller " + obstacle.current().orElse("is looking at its topics"))));
-    }
-
-    private Optional<String> obstacleOfGrowth(JobTopology running) {
-        return job.stages().stream()
-                .filter(stage -> running.numberOf(stage.name()) >= 0
-                        && !running.inputs()
-                                .get(running.numberOf(stage.name()))
-                                .state()
-                                .growths()
-                                .isEmpty()
-                        && !running.canFollowGrowth(job, stage))
-                .findFirst()
-                .map(stage ->
-                        "its stage %s has followed topic %s to more partitions, and such a stage cannot read a table or lead to a join with one. Read that topic a second time for the join, under another name that you give with named(...)"
-                                .formatted(stage.name(), stage.input()));
     }
 
     private void prepare(GraphDiff diff, JobTopology running) {

@@ -86,11 +86,8 @@ final class GrowthCompletion {
                 .flatMap(state::currentIn)
                 .allMatch(epoch -> heartbeats
                         .statusOf(epoch)
-                        .filter(range -> range.bySource().stream()
-                                .allMatch(source -> source.offset()
-                                        >= ends.get(layout.locate(source.partition())
-                                                        .index())
-                                                .offset()))
+                        .filter(range -> range.hasReached(
+                                id -> ends.get(layout.locate(id).index()).offset()))
                         .isPresent());
     }
 }

@@ -21,6 +21,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,12 +50,16 @@ import org.slf4j.LoggerFactory;
 public final class GrowthFollower {
     private static final Logger LOG = LoggerFactory.getLogger(GrowthFollower.class);
 
+    /** The reports of a whole fleet come within moments, and share a tick. */
+    private static final long GATHER_NANOS = Duration.ofMillis(5).toNanos();
+
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
     private final Planning planning;
     private final GrowthCompletion completion;
     private final boolean isAutomatic;
+    private boolean isTickScheduled;
 
     public GrowthFollower(LeaderContext context, HeartbeatTracker heartbeats, Planning planning, boolean isAutomatic) {
         this.context = context;
@@ -63,6 +68,22 @@ public final class GrowthFollower {
         this.planning = planning;
         this.completion = new GrowthCompletion(context, heartbeats);
         this.isAutomatic = isAutomatic;
+    }
+
+    /** The stage stands still meanwhile, so neither step waits for the leader's next tick. */
+    void onReport(Report report) {
+        boolean isNews =
+                report.ranges().stream().anyMatch(range -> !range.sightings().isEmpty())
+                        || (!report.released().isEmpty()
+                                && state.layout().inputs().stream()
+                                        .anyMatch(input -> input.state().isGrowing()));
+        if (isNews && !isTickScheduled) {
+            isTickScheduled = true;
+            context.ports().loop().schedule(GATHER_NANOS, () -> {
+                isTickScheduled = false;
+                tick();
+            });
+        }
     }
 
     void tick() {
@@ -86,11 +107,11 @@ public final class GrowthFollower {
             return new Assessment.Refused("name one of the job's stages: " + String.join(", ", stages));
         }
         JobTopology.Input input = inputOf(stage);
-        if (!state.layout().canFollowGrowth(context.job(), stageOf(stage))) {
+        if (!state.layout().canFollowGrowth(context.job(), stage)) {
             return new Assessment.Refused(
                     state.layout().has(Feature.GROWING_INPUTS)
                             ? "stage " + input.stage()
-                                    + " cannot follow its input to more partitions, since it reads a table or a topic between stages, or leads to a join with a table"
+                                    + " cannot follow its input to more partitions, since it reads a topic between stages, or is still loading the older rows of a table"
                             : "the job's feature level is too low for that. Run 'tidewater raise-feature-level' first");
         }
         List<GrowthSighting> sightings = sightingsByStage().getOrDefault(stage, List.of());

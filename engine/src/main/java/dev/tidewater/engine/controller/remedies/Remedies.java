@@ -10,6 +10,7 @@ import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -86,6 +87,10 @@ public final class Remedies {
                                 request,
                                 assessment -> then.accept(
                                         earlierAnswer(request).orElseGet(() -> conclude(request, assessment)))));
+    }
+
+    public void onReport(Report report) {
+        growths.onReport(report);
     }
 
     public void tick() {

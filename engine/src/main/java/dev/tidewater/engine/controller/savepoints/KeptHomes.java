@@ -34,7 +34,7 @@ public record KeptHomes(Job job, JobTopology layout, List<Log.Extent> extents, b
                 .mapToObj(stage -> layout.inputs().get(stage))
                 .map(
                         input -> "stage " + input.stage() + " had followed topic " + input.topic()
-                                + " to more partitions, which a stage that reads a table or leads to a join with one cannot. Start it on another topic, with --fresh-input")
+                                + " to more partitions, which this feature level does not allow. Start the job without --feature-level")
                 .findFirst();
     }
 
@@ -79,6 +79,6 @@ public record KeptHomes(Job job, JobTopology layout, List<Log.Extent> extents, b
     }
 
     private boolean canFollow(int stage) {
-        return layout.canFollowGrowth(job, job.stages().get(stage));
+        return layout.canFollowGrowth(job, stage);
     }
 }

@@ -49,7 +49,11 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
                 leads.add(new SlicePosition(part.intersect(slice), offset, watermark));
             }
         });
-        return new AddedSource(source, SourcePosition.at(lowest, watermark, leads));
+        // The records that it will take were sent after the topic grew, and so after any time that the range knows of.
+        return new AddedSource(
+                source,
+                SourcePosition.at(lowest, watermark, leads)
+                        .withUnreadSince(closing.source().unreadSinceMillis()));
     }
 
     AddedSource after(Advance advance) {

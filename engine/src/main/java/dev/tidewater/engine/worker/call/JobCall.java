@@ -123,7 +123,7 @@ public final class JobCall<K, V> implements Context {
     /** Set once this attempt has been refused a state. It then fails, whatever the job makes of the exception. */
     private @Nullable RuntimeException refusal;
 
-    private long loadEnd = VersionLoads.NONE;
+    private @Nullable VersionLoads versionLoads;
 
     private @Nullable CachedKey key;
     private @Nullable Records records;
@@ -170,9 +170,8 @@ public final class JobCall<K, V> implements Context {
         undeclared = ofRange;
     }
 
-    /** See {@link VersionLoads#endOf}. */
-    void loadUntil(long offset) {
-        loadEnd = offset;
+    void loadUntil(VersionLoads ends) {
+        versionLoads = ends;
     }
 
     public Stage<K, V> stage() {
@@ -558,8 +557,9 @@ public final class JobCall<K, V> implements Context {
                     decodedKey = decodeKey(batch, index);
                     value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
                 }
-                boolean keepsItsTime =
-                        batch.offsets()[index] < loadEnd && i == stage.onLate().size() - 1;
+                boolean keepsItsTime = versionLoads != null
+                        && batch.offsets()[index] < versionLoads.endOf(partition)
+                        && i == stage.onLate().size() - 1;
                 timestampMillis = keepsItsTime ? timestampMillis : watermark.millis() + 1;
                 stage.onLate().get(i).process(decodedKey, value, this);
             }

@@ -97,7 +97,7 @@ public final class Stages {
         JobCall<?, ?> call =
                 pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
         call.serve(ofRange);
-        call.loadUntil(versionLoads.endOf(partition));
+        call.loadUntil(versionLoads);
         return call;
     }
 

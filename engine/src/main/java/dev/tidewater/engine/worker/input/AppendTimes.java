@@ -38,7 +38,8 @@ final class AppendTimes {
         boolean isNew = start.offset() <= backlogEnd
                 && start.source().readEnds().isEmpty()
                 && start.source().leads().isEmpty()
-                && input.preloadOf(partition).isEmpty();
+                && input.preloadOf(partition).isEmpty()
+                && input.growths().isEmpty();
         passedMillis = isNew
                 ? nowMillis
                 : input.tableLoad().map(TableLoad::startedMillis).orElse(0L);

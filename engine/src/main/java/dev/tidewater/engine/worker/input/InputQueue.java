@@ -259,8 +259,13 @@ public final class InputQueue implements RangeInput {
         return appendTimes == null ? 0 : appendTimes.passTo(position);
     }
 
+    @Override
+    public Checkpoint withAppendTimes(Checkpoint sealed) {
+        return sealed.withUnreadSince(unreadSinceMillis(sealed.offset()), loadEnd());
+    }
+
     /** See {@link SourcePosition#loadEnd}. */
-    public long loadEnd() {
+    long loadEnd() {
         return appendTimes == null ? 0 : appendTimes.loadEnd();
     }
 

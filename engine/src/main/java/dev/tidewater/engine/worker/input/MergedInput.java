@@ -251,6 +251,16 @@ public final class MergedInput implements RangeInput {
     }
 
     @Override
+    public Checkpoint withAppendTimes(Checkpoint sealed) {
+        // Only a table knows any.
+        return home().unreadSinceMillis(sealed.offset()) == 0
+                ? sealed
+                : sealed.withEachSource(
+                        sources.getFirst().source.partition(),
+                        (source, part) -> queueOf(source).withAppendTimes(part));
+    }
+
+    @Override
     public List<SourceStatus> sourcesAt(Checkpoint committed) {
         return sources.stream()
                 .map(each -> {
@@ -309,7 +319,7 @@ public final class MergedInput implements RangeInput {
         return turns.getFirst().source.queue;
     }
 
-    private Stream<InputQueue> queues() {
+    public Stream<InputQueue> queues() {
         return sources.stream().map(source -> source.queue);
     }
 }

@@ -147,6 +147,16 @@ public final class PartitionCheck {
         }
     }
 
+    /** Runs an action once the brokers have denied that the topic has grown. If it has, the action never runs. */
+    public void whenNotGrown(Runnable action) {
+        int partitions = input.topicPartitions();
+        whenUnchanged(() -> {
+            if (input.topicPartitions() == partitions) {
+                action.run();
+            }
+        });
+    }
+
     void lookIfDue() {
         if (stake != Stake.NOTHING && ports.loop().nanos() - lookedNanos >= lookNanos()) {
             look();

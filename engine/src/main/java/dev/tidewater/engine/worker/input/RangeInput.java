@@ -71,6 +71,9 @@ public sealed interface RangeInput permits InputQueue, MergedInput {
     /** Whether one of those calls for a commit. It is asked after every turn. */
     boolean hasAdvancedSince(Checkpoint sealed);
 
+    /** Adds to a checkpoint what a table knows of the age of the records from there on. */
+    Checkpoint withAppendTimes(Checkpoint sealed);
+
     /** See {@link RangeStatus#sources}. */
     List<SourceStatus> sourcesAt(Checkpoint committed);
 

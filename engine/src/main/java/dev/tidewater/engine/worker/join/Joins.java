@@ -85,15 +85,18 @@ public final class Joins {
     /**
      * Null if the range has nothing to do with a join. A join's range that cuts a key group can have no timers, so it takes
      * records as they arrive. Only an earlier build makes such a range, and the leader replaces it.
+     *
+     * @param sources the range's, with its home partition first
      */
-    public @Nullable InputProgress newProgress(InputQueue input, CoverageSink coverage) {
+    public @Nullable InputProgress newProgress(List<InputQueue> sources, CoverageSink coverage) {
+        InputQueue input = sources.getFirst();
         int number = topology.stageOf(input.range().partition());
         if (!involved.get(number)) {
             return null;
         }
         Stage<?, ?> stage = job.stages().get(number);
         if (!stage.isInternal()) {
-            return new ConfirmedEnds(input, clock);
+            return new ConfirmedEnds(sources, clock);
         }
         TableLookup<?, ?> lookup = stage.tableLookup();
         if (lookup == null || KeyGroups.isCutBy(input.range().slice())) {

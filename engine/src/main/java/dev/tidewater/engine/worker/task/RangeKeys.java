@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CachedKey;
@@ -18,11 +20,15 @@ final class RangeKeys {
     private final RangeCache cache;
     private final int partition;
     private final Checkpoint start;
+    private final JobTopology layout;
+    private final PartitionHistory history;
 
-    RangeKeys(JobCall<?, ?> call, RangeCache cache, int partition, Checkpoint start) {
+    RangeKeys(JobCall<?, ?> call, RangeCache cache, JobTopology layout, Checkpoint start) {
         this.call = call;
         this.cache = cache;
-        this.partition = partition;
+        this.partition = start.range().partition();
+        this.layout = layout;
+        this.history = layout.historyOf(start.epoch(), start.range());
         this.start = start;
     }
 
@@ -36,7 +42,7 @@ final class RangeKeys {
         if (!call.isKeyed()) {
             return cache.key(NO_KEY);
         }
-        return hasKey(records, index) && !isMisplaced(records, index)
+        return hasKey(records, index) && !isMisplaced(batch, index)
                 ? cache.key(
                         batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index])
                 : null;
@@ -63,7 +69,17 @@ final class RangeKeys {
         return start.added().isEmpty() ? ofRange : ofRange.raisedTo(leastWatermarkOf(key));
     }
 
-    private boolean isMisplaced(Records records, int index) {
-        return call.partitionOf(records.data(), records.keyStarts()[index], records.keyLengths()[index]) != partition;
+    private boolean isMisplaced(InputBatch batch, int index) {
+        Records records = batch.records();
+        int from = records.keyStarts()[index];
+        int length = records.keyLengths()[index];
+        return call.partitionOf(records.data(), from, length) != partition
+                || (batch.partition() != partition
+                        && !history.explains(
+                                call.stage().partitioner(),
+                                records.data(),
+                                from,
+                                length,
+                                layout.ids().indexOf(batch.partition())));
     }
 }

@@ -134,7 +134,7 @@ public final class RangeProcessor {
         this.timers = layout.hasTimers(partition) || join != null
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes, join)
                 : null;
-        this.keys = new RangeKeys(call, cache, partition, start);
+        this.keys = new RangeKeys(call, cache, workshop.inputs().layout(), start);
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
@@ -262,7 +262,7 @@ public final class RangeProcessor {
                 && changes.isEmpty()
                 && !firstSight
                 && future.isEmpty()) {
-            sealed = sealed.withUnreadSince(unreadSinceMillis, home.loadEnd());
+            sealed = input.withAppendTimes(sealed);
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
@@ -276,7 +276,7 @@ public final class RangeProcessor {
         byte[] groups = changes.drain();
         JournalRecord.Section section = new JournalRecord.Section(
                 sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes, added);
-        sealed = section.applyTo(sealed).withUnreadSince(unreadSinceMillis, home.loadEnd());
+        sealed = input.withAppendTimes(section.applyTo(sealed));
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));

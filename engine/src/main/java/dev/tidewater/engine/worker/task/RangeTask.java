@@ -385,9 +385,18 @@ public final class RangeTask implements Participant {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
+        if (workshop.inputs().layout().historyOf(epoch(), range()).hasGrown()) {
+            merged = workshop.inputs()
+                    .merge(
+                            input,
+                            start,
+                            workshop.stages().of(range().partition()).stage().partitioner());
+        }
         InputProgress progress = workshop.stages()
                 .joins()
-                .newProgress(input, workshop.facilities().ports().witness());
+                .newProgress(
+                        merged == null ? List.of(input) : merged.queues().toList(),
+                        workshop.facilities().ports().witness());
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY);
         RangeState state = new RangeState(
                 workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
@@ -405,13 +414,6 @@ public final class RangeTask implements Participant {
 
     private void startSources(Checkpoint start, Frontier.Reader marks) {
         JobTopology layout = workshop.inputs().layout();
-        if (layout.historyOf(epoch(), range()).hasGrown()) {
-            merged = workshop.inputs()
-                    .merge(
-                            input,
-                            start,
-                            workshop.stages().of(range().partition()).stage().partitioner());
-        }
         sources = start.sources(layout.locate(range().partition()).index())
                 .map(source -> new SourceReader(
                         workshop, start, source, merged == null ? input : merged.queueOf(source), marks))

@@ -10,7 +10,9 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ public final class BillingSenders {
     private final int customers;
     private final int regions;
     private final double shareOfChanges;
+    /** The numbers of partitions that it has learnt since the start, by topic. */
+    private final Map<String, Integer> counts = new HashMap<>();
+
     private int sent;
     private boolean stopped;
 
@@ -67,6 +72,10 @@ public final class BillingSenders {
         stopped = true;
     }
 
+    public void learn(String topic) {
+        counts.put(topic, kafka.partitions(topic).size());
+    }
+
     private void use(long stampMillis) {
         Billing.Use use = nextUse();
         checker.onUse(use, stampMillis);
@@ -91,7 +100,7 @@ public final class BillingSenders {
         Entry record =
                 new Entry(Codecs.STRING.encode(key), value == null ? null : Codecs.STRING.encode(value), List.of());
         kafka.partitions(topic)
-                .get(scenario.partitionOf(key))
+                .get(scenario.partitionOf(key, counts.getOrDefault(topic, scenario.partitions())))
                 .produce(List.of(record), stampMillis, dice.chance(0.05) ? dice.between(1, 20) : 0);
     }
 }
