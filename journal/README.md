@@ -159,6 +159,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [F10](bugs/bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
 - [K34](bugs/bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
 - [K30](bugs/bug-K30-strangers-record-between-stages.md). A stranger's record was taken as the job's own
+- [GR1](bugs/bug-GR1-sound-records-of-a-brief-number.md). Sound records were rejected if their number of partitions had lasted only a moment
+- [GR2](bugs/bug-GR2-stray-counted-after-a-growth.md). After a growth, some misplaced records were counted
+- [GR3](bugs/bug-GR3-stale-row-of-a-growing-table.md). A join gave outdated rows until it noticed that its table had gained partitions
 - [K28](bugs/bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
 - [F4](bugs/bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
 - [K12](bugs/bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results

@@ -1,6 +1,6 @@
 // An input grows twice. Two producers send one key, and each learns of a growth when it pleases. The key's range reads it from up to
 // three partitions, and may fail over. The key may stay where it is, move on, or come back to the partition that it had left.
-// In some runs there is only one producer, and the range sends a mark of its progress to a join.
+// In some runs only one producer sends, and the range sends a mark of its progress to a join.
 
 mtype = {
     waitForEarlier,      // without it: inOrder
@@ -175,8 +175,8 @@ init {
     atomic {
         if :: place[1] = 0 :: place[1] = 1 fi;
         if :: place[2] = 0 :: place[2] = 1 :: place[2] = 2 fi;
-        run producer(0);
-        if :: run producer(1) :: run marker() fi;
+        if :: skip :: sent[1] = 1; run marker() fi;
+        run producer(0); run producer(1);
         run source(0); run source(1); run source(2);
         run job(); run administrator()
     }

@@ -1,5 +1,9 @@
 package dev.tidewater.node;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Collector;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -26,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A job's input grows three times while two producers send the same keys, and the job is rescaled and loses its workers. */
+/** A job's inputs gain partitions while it is rescaled and loses a worker. */
 class GrowingInputIT {
     private static final int KEYS = 30;
 
@@ -43,28 +47,19 @@ class GrowingInputIT {
     @Test
     void everyEventCountsOnceInItsProducersOrderAndEveryWindowIsWhole() throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            cluster.upCold(
-                            "--jar",
-                            jar(),
-                            "--workers=2",
-                            "--spares=1",
-                            "--partitions=4",
-                            "--unflushed",
-                            "--worker-heap=256m")
-                    .succeeds();
-            StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+StockKafka kafka = start(cluster, ProducerOrders.class);
             try (Admin admin = kafka.admin();
                     KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
                 send(producer, "quick", 4);
                 awaitEvents(kafka);
 
-                grow(admin, 6);
+                grow(admin, "events", 6);
                 send(producer, "quick", 4, 6);
                 send(producer, "slow", 4);
                 awaitEventsOrFollow(cluster, kafka);
 
                 cluster.run("rescale", "3").succeeds();
-                grow(admin, 12);
+                grow(admin, "events", 12);
                 send(producer, "quick", 6, 12);
                 send(producer, "slow", 4);
                 awaitEventsOrFollow(cluster, kafka);
@@ -72,7 +67,7 @@ class GrowingInputIT {
                 send(producer, "slow", 4, 12);
                 awaitEvents(kafka);
 
-                grow(admin, 16);
+                grow(admin, "events", 16);
                 send(producer, "quick", 12, 16);
                 cluster.awaitStatus(status -> status.problems().toString().contains("has 16 partitions but had 12"));
                 Run unconfirmed = cluster.run("follow-input", "--stage", "events");
@@ -94,7 +89,53 @@ class GrowingInputIT {
         }
     }
 
-    /** Every key once by each number of partitions in turn, as a producer does that learns of a growth between two records. */
+    @Test
+void eachEventSeesTheRowOfItsTimeWhileBothSidesOfAJoinGrow() throws Exception {
+ try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+  StockKafka kafka = start(cluster, PlanLookUp.class);
+  try (Admin admin = kafka.admin(); KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+   changeAndUse(producer, 4, 4, "first");
+   awaitJoined(kafka);
+
+   grow(admin, "customers", 5);
+   changeAndUse(producer, 4, 4, "by-the-old-number");
+   changeAndUse(producer, 5, 4, "second");
+   grow(admin, "uses", 5);
+   cluster.run("rescale", "3").succeeds();
+   changeAndUse(producer, 5, 5, null);
+   cluster.kill("w1");
+   changeAndUse(producer, 5, 5, "third");
+   awaitJoined(kafka);
+  }
+ }
+}
+
+/** Sets or deletes every key's row, and then has each looked up. */
+private void changeAndUse(KafkaProducer<byte[], byte[]> producer, int ofTable, int ofStream, @Nullable String row) throws Exception {
+ sendToEveryKey(producer, "customers", ofTable, row);
+ sendToEveryKey(producer, "uses", ofStream, "use");
+ IntStream.range(0, KEYS).forEach(key -> events.add("k" + key + " " + (row == null ? "none" : row)));
+}
+
+private static void sendToEveryKey(KafkaProducer<byte[], byte[]> producer, String topic, int count, @Nullable String value) throws Exception {
+ for (int key = 0; key < KEYS; key++) {
+  producer.send(new ProducerRecord<>(topic, partitionOf("k" + key, count), ("k" + key).getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8))).get();
+ }
+}
+
+private void awaitJoined(StockKafka kafka) {
+ Collector<String, ?, Map<String, List<String>>> byKey = Collectors.groupingBy(result -> result.split(" ", -1)[0]);
+ List<String> joined = await().atMost(Run.PATIENCE).until(() -> read(kafka, "out").toList(), all -> all.size() >= events.size());
+ assertThat(joined.stream().collect(byKey)).isEqualTo(events.stream().collect(byKey));
+}
+
+private StockKafka start(TestCluster cluster, Class<? extends JobProvider> job) throws Exception {
+ Path jar = JobJar.write(directory.resolve("job.jar"), job);
+ cluster.upCold("--jar", jar, "--workers=2", "--spares=1", "--partitions=4", "--unflushed", "--worker-heap=256m").succeeds();
+ return new StockKafka(cluster.status().bootstrap());
+}
+
+/** Every key once by each number of partitions in turn, as a producer does that learns of a growth between two records. */
     private void send(KafkaProducer<byte[], byte[]> producer, String name, int... counts) throws Exception {
         for (int key = 0; key < KEYS; key++) {
             for (int count : counts) {
@@ -135,14 +176,15 @@ class GrowingInputIT {
     }
 
     private static List<String> resultsOf(StockKafka kafka, String kind) {
-        return kafka.read("results").stream()
-                .map(record -> new String(record.key(), UTF_8) + " " + new String(record.value(), UTF_8))
-                .filter(result -> result.contains(" " + kind + " "))
-                .toList();
-    }
+return read(kafka, "results").filter(result -> result.contains(" " + kind + " ")).toList();
+}
 
-    private static void grow(Admin admin, int count) throws Exception {
-        admin.createPartitions(Map.of("events", NewPartitions.increaseTo(count)))
+private static Stream<String> read(StockKafka kafka, String topic) {
+ return kafka.read(topic).stream().map(record -> new String(record.key(), UTF_8) + " " + new String(record.value(), UTF_8));
+}
+
+    private static void grow(Admin admin, String topic, int count) throws Exception {
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count)))
                 .all()
                 .get();
     }
@@ -160,17 +202,4 @@ class GrowingInputIT {
         return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, count);
     }
 
-    private Path jar() throws IOException {
-        Path jar = directory.resolve("orders.jar");
-        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
-            String name = ProducerOrders.class.getName().replace('.', '/') + ".class";
-            out.putNextEntry(new JarEntry(name));
-            try (InputStream in = ProducerOrders.class.getResourceAsStream("/" + name)) {
-                in.transferTo(out);
-            }
-            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
-            out.write(ProducerOrders.class.getName().getBytes(UTF_8));
-        }
-        return jar;
-    }
 }

@@ -35,7 +35,7 @@ class GrownTableIT {
 
     @Test
     void itAsksAboutDoubtfulRowsAndThenLoadsAllThroughARescaleAndAKill() throws Exception {
-        Path jar = writeJar();
+        Path jar = JobJar.write(directory.resolve("plans.jar"), PlanLookUp.class);
         try (TestCluster first = new TestCluster(directory.resolve("first"))) {
             first.upCold("--jar", jar, "--workers=1", "--partitions=4", "--unflushed", "--worker-heap=256m")
                     .succeeds();
@@ -112,17 +112,4 @@ class GrownTableIT {
         return Stream.concat(options.stream(), Stream.of(more)).toArray();
     }
 
-    private Path writeJar() throws IOException {
-        Path jar = directory.resolve("plans.jar");
-        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
-            String name = PlanLookUp.class.getName().replace('.', '/') + ".class";
-            out.putNextEntry(new JarEntry(name));
-            try (InputStream in = PlanLookUp.class.getResourceAsStream("/" + name)) {
-                in.transferTo(out);
-            }
-            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
-            out.write(PlanLookUp.class.getName().getBytes(UTF_8));
-        }
-        return jar;
-    }
 }

@@ -16,11 +16,8 @@ import picocli.CommandLine.Option;
             "Goes on with an input that has gained partitions, and keeps all state.",
             "It is needed only if the job cannot be sure of each key's order."
         })
-final class FollowInputCommand implements Callable<Integer> {
-    @Option(names = "--stage", paramLabel = "STAGE", description = "The stage that reads it, if the job has several.")
-    private @Nullable String stage;
-
-    @Option(
+final class FollowInputCommand extends InputCommand {
+@Option(
             names = "--partition-counts",
             split = ",",
             paramLabel = "N",
@@ -28,17 +25,11 @@ final class FollowInputCommand implements Callable<Integer> {
                     "Each number of partitions that the topic has had since, as in 50,60, or the one that it is about to get. Default: those that workers have seen.")
     private @Nullable List<Integer> counts;
 
-    @ArgGroup(multiplicity = "1")
-    private Target target;
-
-    @Mixin
-    private Confirmation confirmation;
-
     @Override
     public Integer call() {
         return confirmation.send(
                 target,
                 FollowInput.PATH,
-                new FollowInput(Optional.ofNullable(stage), Optional.ofNullable(counts), confirmation.given()));
+                new FollowInput(stage(), Optional.ofNullable(counts), confirmation.given()));
     }
 }

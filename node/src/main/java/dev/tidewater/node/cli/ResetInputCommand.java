@@ -15,26 +15,17 @@ import picocli.CommandLine.Option;
             "Goes on with an input that was created again or lost records, and keeps all state.",
             "It changes only the partitions that are blocked for that reason."
         })
-final class ResetInputCommand implements Callable<Integer> {
-    @Option(names = "--stage", paramLabel = "STAGE", description = "The stage that reads it, if the job has several.")
-    private @Nullable String stage;
-
-    @Option(
+final class ResetInputCommand extends InputCommand {
+@Option(
             names = "--to",
             required = true,
             paramLabel = "POSITION",
             description = "earliest, latest, or offsets by partition such as 0=120,3=75.")
     private String to;
 
-    @ArgGroup(multiplicity = "1")
-    private Target target;
-
-    @Mixin
-    private Confirmation confirmation;
-
     @Override
     public Integer call() {
         return confirmation.send(
-                target, ResetInput.PATH, new ResetInput(Optional.ofNullable(stage), to, confirmation.given()));
+                target, ResetInput.PATH, new ResetInput(stage(), to, confirmation.given()));
     }
 }

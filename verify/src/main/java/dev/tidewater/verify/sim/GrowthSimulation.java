@@ -40,17 +40,12 @@ import org.slf4j.LoggerFactory;
  * One seed's run of the {@link Tallies} job, whose input gains partitions up to three times in the usual storm. Producers learn each number
  * late. An operator answers when the job asks for the numbers, and may stop the job and start another from its savepoint.
  */
-final class GrowthSimulation extends Simulation {
+final class GrowthSimulation extends TalliesSimulation {
     private static final Logger LOG = LoggerFactory.getLogger(GrowthSimulation.class);
 
-    private final Dice dice;
     private final Dice briefCounts = new Dice(~seed);
-    private final Tallies.Shape shape;
-    private final Cluster cluster;
-    private final SimKafka kafka;
     private final GrowthChecker checker;
     private final GrowthSenders senders;
-    private final Patience patience;
 
     /** All that the topic has had. */
     private final List<Integer> counts = new ArrayList<>();
@@ -129,33 +124,21 @@ final class GrowthSimulation extends Simulation {
         }
 
         void calm() {
-            LOG.info("the faults stop");
-            operator.stop();
-            nemesis.stop();
-            cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+stopFaults(operator, nemesis);
         }
     }
 
     GrowthSimulation(long seed) {
-        super(seed);
-        dice = world.dice().fork();
-        shape = new Tallies.Shape(dice.chance(0.5) ? dice.spread(20, 2000) : 0, dice.chance(0.3));
-        cluster = new Cluster(world, scenario, _ -> Tallies.job(shape, scenario.partitioner()));
-        kafka = cluster.kafka();
+        super(seed, 0.5, 0.3);
         checker = new GrowthChecker(shape, world.coverage());
         senders = new GrowthSenders(world, scenario, kafka, checker);
-        patience = Patience.forSavepoints(world, cluster);
         counts.add(scenario.partitions());
         life = new Life();
     }
 
     @Override
     void play() {
-        LOG.info("seed {}: {} {}", seed, shape, scenario);
-        // The operator's order to trim what has been read goes to this topic, and so does nothing here.
-        kafka.grow(Ledger.INPUT, scenario.partitions());
-        kafka.observe((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry));
-        kafka.observe(checker);
+        prepare((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry), checker);
         cluster.start();
         patience.await("the job to be created", () -> unless(life.followed > 0, "it is not"));
         senders.start();
@@ -286,7 +269,7 @@ final class GrowthSimulation extends Simulation {
     }
 
     private void restore(SavepointId id) {
-        InputSimulation.destroyTheJob(world, cluster, dice);
+        destroyTheJob();
         life = new Life();
         cluster.startFrom(new Origin(id, JobSchema.of(cluster.job(), List.of()), false, why -> {
                     throw new Violation("P10", why);
@@ -296,9 +279,6 @@ final class GrowthSimulation extends Simulation {
         life.storm();
     }
 
-    private void runForPartOfTheStorm() {
-        timeline().runFor(dice.uniform(scenario.stormNanos() / 8, scenario.stormNanos() / 2));
-    }
 
     private void drain() {
         senders.pause(true);
@@ -314,7 +294,4 @@ final class GrowthSimulation extends Simulation {
         timeline().runFor(scenario.settings().failureTimeout().toNanos());
     }
 
-    private static Optional<String> unless(boolean holds, String otherwise) {
-        return holds ? Optional.empty() : Optional.of(otherwise);
-    }
 }

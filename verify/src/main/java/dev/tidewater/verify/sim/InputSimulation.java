@@ -49,16 +49,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One seed's run of the {@link Tallies} job, to whose input one thing happens in the middle of the usual storm. */
-final class InputSimulation extends Simulation {
+final class InputSimulation extends TalliesSimulation {
     private static final Logger LOG = LoggerFactory.getLogger(InputSimulation.class);
 
-    private final Dice dice;
-    private final Tallies.Shape shape;
-    private final Cluster cluster;
-    private final SimKafka kafka;
     private final TallyChecker checker;
     private final TallySenders senders;
-    private final Patience patience;
     private final List<SavepointId> savepoints = new ArrayList<>();
     private Life life;
     private Optional<String> refusal = Optional.empty();
@@ -112,34 +107,22 @@ final class InputSimulation extends Simulation {
         }
 
         void calm() {
-            LOG.info("the faults stop");
-            operator.stop();
-            nemesis.stop();
-            cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+stopFaults(operator, nemesis);
         }
     }
 
     InputSimulation(long seed) {
-        super(seed);
-        dice = world.dice().fork();
-        shape = new Tallies.Shape(dice.chance(0.6) ? dice.spread(20, 2000) : 0, dice.chance(0.4));
-        cluster = new Cluster(world, scenario, _ -> Tallies.job(shape, scenario.partitioner()));
+        super(seed, 0.6, 0.4);
         // GrowthSimulation has the jobs that follow their input.
         cluster.operate(Scaling.MANUAL.followingGrowth(false), Duration.ZERO);
-        kafka = cluster.kafka();
         checker = new TallyChecker(shape, world.coverage());
         senders = new TallySenders(world, scenario, kafka, checker);
-        patience = Patience.forSavepoints(world, cluster);
         life = new Life("operator");
     }
 
     @Override
     void play() {
-        LOG.info("seed {}: {} {}", seed, shape, scenario);
-        // The operator's order to trim what has been read goes to this topic, and so does nothing here.
-        kafka.grow(Ledger.INPUT, scenario.partitions());
-        kafka.observe((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry));
-        kafka.observe(checker);
+        prepare((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry), checker);
         senders.start();
         switch (dice.below(8)) {
             case 0 -> expireBeforeTheFirstRead();
@@ -244,7 +227,7 @@ final class InputSimulation extends Simulation {
     private void moveToANewJob(SavepointId id, boolean drained) {
         boolean copied = false;
         while (true) {
-            destroyTheJob(world, cluster, dice);
+            destroyTheJob();
             refusal = Optional.empty();
             life = new Life("operator-" + timeline().now());
             cluster.startFrom(
@@ -289,20 +272,6 @@ final class InputSimulation extends Simulation {
             return unless(!savepoints.isEmpty(), "none is complete");
         });
         return savepoints.getFirst();
-    }
-
-    /** Leaves only the input, the outputs and the savepoints. */
-    static void destroyTheJob(World world, Cluster cluster, Dice dice) {
-        SimKafka kafka = cluster.kafka();
-        cluster.machines().forEach(Machine::losePower);
-        world.timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
-        cluster.machines().forEach(machine -> machine.disk().wipe());
-        kafka.empty(Cluster.TOPICS.control());
-        kafka.empty(Cluster.TOPICS.journal());
-        cluster.job().stages().stream()
-                .filter(stage -> stage.isInternal())
-                .forEach(stage -> kafka.recreate(Cluster.TOPICS.inputOf(stage), dice.between(1, 4)));
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
     }
 
     private List<Sent> unreadBy(SavepointId id) {
@@ -366,9 +335,6 @@ final class InputSimulation extends Simulation {
         life.storm();
     }
 
-    private void runForPartOfTheStorm() {
-        timeline().runFor(dice.uniform(scenario.stormNanos() / 8, scenario.stormNanos() / 2));
-    }
 
     private void drain() {
         senders.pause(true);
@@ -398,7 +364,4 @@ final class InputSimulation extends Simulation {
         }
     }
 
-    private static Optional<String> unless(boolean holds, String otherwise) {
-        return holds ? Optional.empty() : Optional.of(otherwise);
-    }
 }

@@ -27,16 +27,29 @@ class GrowingTableTest extends StagedCounts {
     }
 
     @BeforeEach
-    void growTheTable() {
+void start() {
         cluster.kafka().setTombstoneRetentionMillis(1000 * TOMBSTONE_SECONDS);
         startOneWorker();
-        setRow(1);
-        lookUp();
-        cluster.kafka().grow(ROWS, 2);
-    }
+        }
+
+@Test
+void aBackfillWaitsForTheRowsOfAPartitionThatWasAddedDuringTheFirstLoad() {
+ cluster.workers().forEach(Machine::kill);
+ setRow(98);
+ setRow(99);
+ partitionOfTheKey().compactByKey();
+ cluster.kafka().grow(ROWS, 2);
+ only(INPUT).produce(List.of(entryOf("old event")), world.timeline().wallMillis() - 86_400_000, 0);
+ setRow(1);
+ cluster.workers().forEach(cluster::boot);
+ pass(30);
+
+ assertRight(1);
+}
 
     @Test
     void anEventSeesARowThatWentToTheNewPartitionBeforeTheJobHadNoticedThat() {
+loadAndGrow();
         setRow(2);
         lookUp();
 
@@ -46,6 +59,7 @@ class GrowingTableTest extends StagedCounts {
 
     @Test
     void aYoungGapInTheNewPartitionIsPassedLongAfterTheGrowth() {
+loadAndGrow();
         pass(2 * TOMBSTONE_SECONDS);
         compactDuringAnOutageOf(1);
 
@@ -55,13 +69,24 @@ class GrowingTableTest extends StagedCounts {
 
     @Test
     void aGapThereThatMayHaveHeldATombstoneBlocksTheTable() {
+loadAndGrow();
         compactDuringAnOutageOf(TOMBSTONE_SECONDS);
 
         assertRight(1);
         assertThat(problems()).anyMatch(problem -> problem.contains("may have missed a deletion"));
     }
 
-    private void compactDuringAnOutageOf(long seconds) {
+    private void loadAndGrow() {
+setRow(1);
+lookUp();
+cluster.kafka().grow(ROWS, 2);
+}
+
+private Entry entryOf(String value) {
+return new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(value), List.of());
+}
+
+private void compactDuringAnOutageOf(long seconds) {
         cluster.workers().forEach(Machine::kill);
         setRow(99);
         setRow(2);
@@ -73,8 +98,7 @@ class GrowingTableTest extends StagedCounts {
     }
 
     private void setRow(int row) {
-        Entry record = new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode("" + row), List.of());
-        partitionOfTheKey().produce(List.of(record), world.timeline().wallMillis(), 0);
+        partitionOfTheKey().produce(List.of(entryOf("" + row)), world.timeline().wallMillis(), 0);
     }
 
     private SimPartition partitionOfTheKey() {
