@@ -1,9 +1,5 @@
 package dev.tidewater.node;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.stream.Collector;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -11,21 +7,20 @@ import static org.awaitility.Awaitility.await;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +42,7 @@ class GrowingInputIT {
     @Test
     void everyEventCountsOnceInItsProducersOrderAndEveryWindowIsWhole() throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-StockKafka kafka = start(cluster, ProducerOrders.class);
+            StockKafka kafka = start(cluster, ProducerOrders.class);
             try (Admin admin = kafka.admin();
                     KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
                 send(producer, "quick", 4);
@@ -90,52 +85,63 @@ StockKafka kafka = start(cluster, ProducerOrders.class);
     }
 
     @Test
-void eachEventSeesTheRowOfItsTimeWhileBothSidesOfAJoinGrow() throws Exception {
- try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-  StockKafka kafka = start(cluster, PlanLookUp.class);
-  try (Admin admin = kafka.admin(); KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
-   changeAndUse(producer, 4, 4, "first");
-   awaitJoined(kafka);
+    void eachEventSeesTheRowOfItsTimeWhileBothSidesOfAJoinGrow() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            StockKafka kafka = start(cluster, PlanLookUp.class);
+            try (Admin admin = kafka.admin();
+                    KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+                changeAndUse(producer, 4, 4, "first");
+                awaitJoined(kafka);
 
-   grow(admin, "customers", 5);
-   changeAndUse(producer, 4, 4, "by-the-old-number");
-   changeAndUse(producer, 5, 4, "second");
-   grow(admin, "uses", 5);
-   cluster.run("rescale", "3").succeeds();
-   changeAndUse(producer, 5, 5, null);
-   cluster.kill("w1");
-   changeAndUse(producer, 5, 5, "third");
-   awaitJoined(kafka);
-  }
- }
-}
+                grow(admin, "customers", 5);
+                changeAndUse(producer, 4, 4, "by-the-old-number");
+                changeAndUse(producer, 5, 4, "second");
+                grow(admin, "uses", 5);
+                cluster.run("rescale", "3").succeeds();
+                changeAndUse(producer, 5, 5, null);
+                cluster.kill("w1");
+                changeAndUse(producer, 5, 5, "third");
+                awaitJoined(kafka);
+            }
+        }
+    }
 
-/** Sets or deletes every key's row, and then has each looked up. */
-private void changeAndUse(KafkaProducer<byte[], byte[]> producer, int ofTable, int ofStream, @Nullable String row) throws Exception {
- sendToEveryKey(producer, "customers", ofTable, row);
- sendToEveryKey(producer, "uses", ofStream, "use");
- IntStream.range(0, KEYS).forEach(key -> events.add("k" + key + " " + (row == null ? "none" : row)));
-}
+    /** Sets or deletes every key's row, and then has each looked up. */
+    private void changeAndUse(KafkaProducer<byte[], byte[]> producer, int ofTable, int ofStream, @Nullable String row)
+            throws Exception {
+        sendToEveryKey(producer, "customers", ofTable, row);
+        sendToEveryKey(producer, "uses", ofStream, "use");
+        IntStream.range(0, KEYS).forEach(key -> events.add("k" + key + " " + (row == null ? "none" : row)));
+    }
 
-private static void sendToEveryKey(KafkaProducer<byte[], byte[]> producer, String topic, int count, @Nullable String value) throws Exception {
- for (int key = 0; key < KEYS; key++) {
-  producer.send(new ProducerRecord<>(topic, partitionOf("k" + key, count), ("k" + key).getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8))).get();
- }
-}
+    private static void sendToEveryKey(
+            KafkaProducer<byte[], byte[]> producer, String topic, int count, @Nullable String value) throws Exception {
+        for (int key = 0; key < KEYS; key++) {
+            producer.send(new ProducerRecord<>(
+                            topic,
+                            partitionOf("k" + key, count),
+                            ("k" + key).getBytes(UTF_8),
+                            value == null ? null : value.getBytes(UTF_8)))
+                    .get();
+        }
+    }
 
-private void awaitJoined(StockKafka kafka) {
- Collector<String, ?, Map<String, List<String>>> byKey = Collectors.groupingBy(result -> result.split(" ", -1)[0]);
- List<String> joined = await().atMost(Run.PATIENCE).until(() -> read(kafka, "out").toList(), all -> all.size() >= events.size());
- assertThat(joined.stream().collect(byKey)).isEqualTo(events.stream().collect(byKey));
-}
+    private void awaitJoined(StockKafka kafka) {
+        Collector<String, ?, Map<String, List<String>>> byKey =
+                Collectors.groupingBy(result -> result.split(" ", -1)[0]);
+        List<String> joined = await().atMost(Run.PATIENCE)
+                .until(() -> read(kafka, "out").toList(), all -> all.size() >= events.size());
+        assertThat(joined.stream().collect(byKey)).isEqualTo(events.stream().collect(byKey));
+    }
 
-private StockKafka start(TestCluster cluster, Class<? extends JobProvider> job) throws Exception {
- Path jar = JobJar.write(directory.resolve("job.jar"), job);
- cluster.upCold("--jar", jar, "--workers=2", "--spares=1", "--partitions=4", "--unflushed", "--worker-heap=256m").succeeds();
- return new StockKafka(cluster.status().bootstrap());
-}
+    private StockKafka start(TestCluster cluster, Class<? extends JobProvider> job) throws Exception {
+        Path jar = JobJar.write(directory.resolve("job.jar"), job);
+        cluster.upCold("--jar", jar, "--workers=2", "--spares=1", "--partitions=4", "--unflushed", "--worker-heap=256m")
+                .succeeds();
+        return new StockKafka(cluster.status().bootstrap());
+    }
 
-/** Every key once by each number of partitions in turn, as a producer does that learns of a growth between two records. */
+    /** Every key once by each number of partitions in turn, as a producer does that learns of a growth between two records. */
     private void send(KafkaProducer<byte[], byte[]> producer, String name, int... counts) throws Exception {
         for (int key = 0; key < KEYS; key++) {
             for (int count : counts) {
@@ -176,12 +182,15 @@ private StockKafka start(TestCluster cluster, Class<? extends JobProvider> job) 
     }
 
     private static List<String> resultsOf(StockKafka kafka, String kind) {
-return read(kafka, "results").filter(result -> result.contains(" " + kind + " ")).toList();
-}
+        return read(kafka, "results")
+                .filter(result -> result.contains(" " + kind + " "))
+                .toList();
+    }
 
-private static Stream<String> read(StockKafka kafka, String topic) {
- return kafka.read(topic).stream().map(record -> new String(record.key(), UTF_8) + " " + new String(record.value(), UTF_8));
-}
+    private static Stream<String> read(StockKafka kafka, String topic) {
+        return kafka.read(topic).stream()
+                .map(record -> new String(record.key(), UTF_8) + " " + new String(record.value(), UTF_8));
+    }
 
     private static void grow(Admin admin, String topic, int count) throws Exception {
         admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count)))
@@ -201,5 +210,4 @@ private static Stream<String> read(StockKafka kafka, String topic) {
         byte[] bytes = key.getBytes(UTF_8);
         return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, count);
     }
-
 }

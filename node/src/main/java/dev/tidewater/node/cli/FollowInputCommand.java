@@ -3,11 +3,8 @@ package dev.tidewater.node.cli;
 import dev.tidewater.node.document.FollowInput;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -17,7 +14,7 @@ import picocli.CommandLine.Option;
             "It is needed only if the job cannot be sure of each key's order."
         })
 final class FollowInputCommand extends InputCommand {
-@Option(
+    @Option(
             names = "--partition-counts",
             split = ",",
             paramLabel = "N",
@@ -28,8 +25,6 @@ final class FollowInputCommand extends InputCommand {
     @Override
     public Integer call() {
         return confirmation.send(
-                target,
-                FollowInput.PATH,
-                new FollowInput(stage(), Optional.ofNullable(counts), confirmation.given()));
+                target, FollowInput.PATH, new FollowInput(stage(), Optional.ofNullable(counts), confirmation.given()));
     }
 }

@@ -1,12 +1,7 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.document.ResetInput;
-import java.util.Optional;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -16,7 +11,7 @@ import picocli.CommandLine.Option;
             "It changes only the partitions that are blocked for that reason."
         })
 final class ResetInputCommand extends InputCommand {
-@Option(
+    @Option(
             names = "--to",
             required = true,
             paramLabel = "POSITION",
@@ -25,7 +20,6 @@ final class ResetInputCommand extends InputCommand {
 
     @Override
     public Integer call() {
-        return confirmation.send(
-                target, ResetInput.PATH, new ResetInput(stage(), to, confirmation.given()));
+        return confirmation.send(target, ResetInput.PATH, new ResetInput(stage(), to, confirmation.given()));
     }
 }

@@ -14,15 +14,11 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.GrowthChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
-import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.clients.GrowthAnswers;
 import dev.tidewater.verify.sim.clients.GrowthSenders;
 import dev.tidewater.verify.sim.clients.Operator;
-import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.faults.Nemesis;
-import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.Tallies;
-import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -124,7 +120,7 @@ final class GrowthSimulation extends TalliesSimulation {
         }
 
         void calm() {
-stopFaults(operator, nemesis);
+            stopFaults(operator, nemesis);
         }
     }
 
@@ -279,7 +275,6 @@ stopFaults(operator, nemesis);
         life.storm();
     }
 
-
     private void drain() {
         senders.pause(true);
         patience.await("the job to catch up", checker::missingEvent);
@@ -293,5 +288,4 @@ stopFaults(operator, nemesis);
         patience.await("the last results", () -> checker.missingEvent().or(() -> checker.missingWindow(millis)));
         timeline().runFor(scenario.settings().failureTimeout().toNanos());
     }
-
 }

@@ -18,24 +18,18 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
-import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.check.TallyChecker;
 import dev.tidewater.verify.sim.check.TallyChecker.Sent;
 import dev.tidewater.verify.sim.clients.InputMender;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.clients.TallySenders;
-import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.faults.Nemesis;
-import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.Tallies;
-import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimPartition;
-import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
-import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -107,7 +101,7 @@ final class InputSimulation extends TalliesSimulation {
         }
 
         void calm() {
-stopFaults(operator, nemesis);
+            stopFaults(operator, nemesis);
         }
     }
 
@@ -335,7 +329,6 @@ stopFaults(operator, nemesis);
         life.storm();
     }
 
-
     private void drain() {
         senders.pause(true);
         patience.await("the job to catch up", checker::missingEvent);
@@ -363,5 +356,4 @@ stopFaults(operator, nemesis);
             }
         }
     }
-
 }

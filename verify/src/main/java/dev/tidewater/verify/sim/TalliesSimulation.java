@@ -1,29 +1,7 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.controller.autoscale.Scaling;
-import dev.tidewater.engine.controller.log.ControlEvent;
-import dev.tidewater.engine.controller.savepoints.Origin;
-import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.port.Log;
-import dev.tidewater.engine.protocol.InputState;
-import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.problem.InputProblem;
-import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.storage.savepoint.Catalog;
-import dev.tidewater.engine.storage.savepoint.SavedPositions;
-import dev.tidewater.engine.storage.savepoint.Savepoint;
-import dev.tidewater.engine.storage.savepoint.SavepointId;
-import dev.tidewater.engine.storage.schema.JobSchema;
-import dev.tidewater.engine.storage.sst.ColumnFamily;
-import dev.tidewater.verify.sim.check.FenceChecker;
-import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
-import dev.tidewater.verify.sim.check.TallyChecker;
-import dev.tidewater.verify.sim.check.TallyChecker.Sent;
-import dev.tidewater.verify.sim.clients.InputMender;
 import dev.tidewater.verify.sim.clients.Operator;
-import dev.tidewater.verify.sim.clients.TallySenders;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.faults.Nemesis;
@@ -32,62 +10,53 @@ import dev.tidewater.verify.sim.jobs.Tallies;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Dice;
-import dev.tidewater.verify.sim.world.InputSituation;
-import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.World;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the runs of the {@link Tallies} job share. Something happens to its input, and a second job may start from its savepoint. */
 abstract class TalliesSimulation extends Simulation {
-private static final Logger LOG = LoggerFactory.getLogger(TalliesSimulation.class);
+    private static final Logger LOG = LoggerFactory.getLogger(TalliesSimulation.class);
 
-final Dice dice;
-final Tallies.Shape shape;
-final Cluster cluster;
-final SimKafka kafka;
-final Patience patience;
+    final Dice dice;
+    final Tallies.Shape shape;
+    final Cluster cluster;
+    final SimKafka kafka;
+    final Patience patience;
 
-TalliesSimulation(long seed, double chanceOfEventTime, double chanceOfTwoStages) {
- super(seed);
- dice = world.dice().fork();
- shape = new Tallies.Shape(dice.chance(chanceOfEventTime) ? dice.spread(20, 2000) : 0, dice.chance(chanceOfTwoStages));
- cluster = new Cluster(world, scenario, _ -> Tallies.job(shape, scenario.partitioner()));
- kafka = cluster.kafka();
- patience = Patience.forSavepoints(world, cluster);
-}
+    TalliesSimulation(long seed, double chanceOfEventTime, double chanceOfTwoStages) {
+        super(seed);
+        dice = world.dice().fork();
+        shape = new Tallies.Shape(
+                dice.chance(chanceOfEventTime) ? dice.spread(20, 2000) : 0, dice.chance(chanceOfTwoStages));
+        cluster = new Cluster(world, scenario, _ -> Tallies.job(shape, scenario.partitioner()));
+        kafka = cluster.kafka();
+        patience = Patience.forSavepoints(world, cluster);
+    }
 
-void prepare(SimPartition.Observer... checkers) {
- LOG.info("seed {}: {} {}", seed, shape, scenario);
- // The operator's order to trim what has been read goes to this topic, and so does nothing here.
- kafka.grow(Ledger.INPUT, scenario.partitions());
- List.of(checkers).forEach(kafka::observe);
-}
+    void prepare(SimPartition.Observer... checkers) {
+        LOG.info("seed {}: {} {}", seed, shape, scenario);
+        // The operator's order to trim what has been read goes to this topic, and so does nothing here.
+        kafka.grow(Ledger.INPUT, scenario.partitions());
+        List.of(checkers).forEach(kafka::observe);
+    }
 
-void runForPartOfTheStorm() {
- timeline().runFor(dice.uniform(scenario.stormNanos() / 8, scenario.stormNanos() / 2));
-}
+    void runForPartOfTheStorm() {
+        timeline().runFor(dice.uniform(scenario.stormNanos() / 8, scenario.stormNanos() / 2));
+    }
 
-void stopFaults(Operator operator, Nemesis nemesis) {
- LOG.info("the faults stop");
- operator.stop();
- nemesis.stop();
- cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
-}
+    void stopFaults(Operator operator, Nemesis nemesis) {
+        LOG.info("the faults stop");
+        operator.stop();
+        nemesis.stop();
+        cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+    }
 
     /** Leaves only the input, the outputs and the savepoints. */
     void destroyTheJob() {
-        
+
         cluster.machines().forEach(Machine::losePower);
         world.timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
         cluster.machines().forEach(machine -> machine.disk().wipe());
@@ -99,7 +68,7 @@ void stopFaults(Operator operator, Nemesis nemesis) {
         cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
     }
 
-static Optional<String> unless(boolean holds, String otherwise) {
- return holds ? Optional.empty() : Optional.of(otherwise);
-}
+    static Optional<String> unless(boolean holds, String otherwise) {
+        return holds ? Optional.empty() : Optional.of(otherwise);
+    }
 }

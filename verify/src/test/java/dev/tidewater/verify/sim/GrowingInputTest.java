@@ -135,7 +135,9 @@ class GrowingInputTest {
         awaitNoProblem();
         IntStream.range(0, 3000).forEach(event -> senders.send(event % 3, "k" + event / 3));
 
-        assertThat(awaitProblem(InputProblem.INPUT_GREW).text()).containsPattern("unless the topic had (5 or )?6").contains("--partition-counts");
+        assertThat(awaitProblem(InputProblem.INPUT_GREW).text())
+                .containsPattern("unless the topic had (5 or )?6")
+                .contains("--partition-counts");
         world.timeline().runFor(5 * SECONDS);
         assertThat(follow(true, 6).text()).contains("from 4 to 6 to 12");
         awaitNoProblem();

@@ -27,29 +27,29 @@ class GrowingTableTest extends StagedCounts {
     }
 
     @BeforeEach
-void start() {
+    void start() {
         cluster.kafka().setTombstoneRetentionMillis(1000 * TOMBSTONE_SECONDS);
         startOneWorker();
-        }
+    }
 
-@Test
-void aBackfillWaitsForTheRowsOfAPartitionThatWasAddedDuringTheFirstLoad() {
- cluster.workers().forEach(Machine::kill);
- setRow(98);
- setRow(99);
- partitionOfTheKey().compactByKey();
- cluster.kafka().grow(ROWS, 2);
- only(INPUT).produce(List.of(entryOf("old event")), world.timeline().wallMillis() - 86_400_000, 0);
- setRow(1);
- cluster.workers().forEach(cluster::boot);
- pass(30);
+    @Test
+    void aBackfillWaitsForTheRowsOfAPartitionThatWasAddedDuringTheFirstLoad() {
+        cluster.workers().forEach(Machine::kill);
+        setRow(98);
+        setRow(99);
+        partitionOfTheKey().compactByKey();
+        cluster.kafka().grow(ROWS, 2);
+        only(INPUT).produce(List.of(entryOf("old event")), world.timeline().wallMillis() - 86_400_000, 0);
+        setRow(1);
+        cluster.workers().forEach(cluster::boot);
+        pass(30);
 
- assertRight(1);
-}
+        assertRight(1);
+    }
 
     @Test
     void anEventSeesARowThatWentToTheNewPartitionBeforeTheJobHadNoticedThat() {
-loadAndGrow();
+        loadAndGrow();
         setRow(2);
         lookUp();
 
@@ -59,7 +59,7 @@ loadAndGrow();
 
     @Test
     void aYoungGapInTheNewPartitionIsPassedLongAfterTheGrowth() {
-loadAndGrow();
+        loadAndGrow();
         pass(2 * TOMBSTONE_SECONDS);
         compactDuringAnOutageOf(1);
 
@@ -69,7 +69,7 @@ loadAndGrow();
 
     @Test
     void aGapThereThatMayHaveHeldATombstoneBlocksTheTable() {
-loadAndGrow();
+        loadAndGrow();
         compactDuringAnOutageOf(TOMBSTONE_SECONDS);
 
         assertRight(1);
@@ -77,16 +77,16 @@ loadAndGrow();
     }
 
     private void loadAndGrow() {
-setRow(1);
-lookUp();
-cluster.kafka().grow(ROWS, 2);
-}
+        setRow(1);
+        lookUp();
+        cluster.kafka().grow(ROWS, 2);
+    }
 
-private Entry entryOf(String value) {
-return new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(value), List.of());
-}
+    private Entry entryOf(String value) {
+        return new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(value), List.of());
+    }
 
-private void compactDuringAnOutageOf(long seconds) {
+    private void compactDuringAnOutageOf(long seconds) {
         cluster.workers().forEach(Machine::kill);
         setRow(99);
         setRow(2);

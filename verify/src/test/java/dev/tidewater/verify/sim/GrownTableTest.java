@@ -179,32 +179,32 @@ class GrownTableTest {
         }
 
         @Test
-void followsAFurtherGrowthOnceItsOlderRowsAreLoaded() {
- writeTwoEras();
- startOneWorker();
- grow(7);
- write(key -> key % 5 == 0, 3L);
- write(key -> key % 5 == 1, null);
- pass(240);
+        void followsAFurtherGrowthOnceItsOlderRowsAreLoaded() {
+            writeTwoEras();
+            startOneWorker();
+            grow(7);
+            write(key -> key % 5 == 0, 3L);
+            write(key -> key % 5 == 1, null);
+            pass(240);
 
- assertRowsAreRight();
-}
+            assertRowsAreRight();
+        }
 
-@Test
-void cannotFollowAGrowthBeforeThen() {
- writeTwoEras();
- cluster.controllers().forEach(cluster::boot);
- pass(20);
- cluster.store().lose(preloadFiles().subList(0, 1));
- grow(7);
- startOneWorker();
+        @Test
+        void cannotFollowAGrowthBeforeThen() {
+            writeTwoEras();
+            cluster.controllers().forEach(cluster::boot);
+            pass(20);
+            cluster.store().lose(preloadFiles().subList(0, 1));
+            grow(7);
+            startOneWorker();
 
- assertThat(problems()).anyMatch(problem -> problem.contains("start it again"));
- assertThat(order(new Remedy.FollowInput(ROWS, List.of())).text()).contains("cannot follow");
-}
+            assertThat(problems()).anyMatch(problem -> problem.contains("start it again"));
+            assertThat(order(new Remedy.FollowInput(ROWS, List.of())).text()).contains("cannot follow");
+        }
 
-@Test
-void reportsAPreloadFileThatTheStoreHasLostAndGoesOnOnceItIsBack() {
+        @Test
+        void reportsAPreloadFileThatTheStoreHasLostAndGoesOnOnceItIsBack() {
             writeTwoEras();
             cluster.controllers().forEach(cluster::boot);
             pass(20);

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
@@ -94,20 +95,7 @@ public final class Assignments {
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input)
-            when !input.awaits()
-                    .equals(state.layout().inputs().get(stage).state().awaits()) -> changedForAll();
-            case ControlEvent.InputChanged(int stage, InputState input)
-            when !input.lateEnds()
-                    .equals(state.layout().inputs().get(stage).state().lateEnds()) -> changedForAll();
-            case ControlEvent.InputChanged(int stage, InputState input)
-            when !input.verdicts()
-                    .equals(state.layout().inputs().get(stage).state().verdicts()) -> changedForAll();
-            case ControlEvent.InputChanged(int stage, InputState input)
-            when !input.growths()
-                    .equals(state.layout().inputs().get(stage).state().growths()) -> changedForAll();
-            case ControlEvent.InputChanged(int stage, InputState input)
-            when input.countsKnownUpTo()
-                    != state.layout().inputs().get(stage).state().countsKnownUpTo() -> changedForAll();
+            when concernsAll(state.layout().inputs().get(stage).state(), input) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
                         .forEach(partition ->
@@ -162,6 +150,17 @@ public final class Assignments {
             context.ports().loop().schedule(0, this::send);
         }
         toSend.add(term);
+    }
+
+    private static boolean concernsAll(InputState before, InputState after) {
+        return Stream.<Function<InputState, ?>>of(
+                        InputState::awaits,
+                        InputState::lateEnds,
+                        InputState::verdicts,
+                        InputState::growths,
+                        InputState::countsKnownUpTo,
+                        InputState::preloads)
+                .anyMatch(part -> !part.apply(before).equals(part.apply(after)));
     }
 
     private void changedForAll() {

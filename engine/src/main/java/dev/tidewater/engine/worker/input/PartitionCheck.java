@@ -265,10 +265,12 @@ public final class PartitionCheck {
                     .withRemedy(command);
         }
         if (!input.state().preloads().isEmpty()) {
- return InputProblem.INPUT_GREW.of(input.topic(), "topic " + input.topic() + " gained partitions while the job was loading its older rows."
-   + " If it has them all, it goes on within minutes. Otherwise start it again, under a new name");
-}
-String text = "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
+            return InputProblem.INPUT_GREW.of(
+                    input.topic(),
+                    "topic " + input.topic() + " gained partitions while the job was loading its older rows."
+                            + " If it has them all, it goes on within minutes. Otherwise start it again, under a new name");
+        }
+        String text = "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
                 + " when the job began, so keys now go elsewhere. The stage is blocked. To keep its state, run"
                 + " 'tidewater savepoint take --stop' and start a new job with --from-savepoint";
         return InputProblem.INPUT_GREW.of(input.topic(), text).withRemedy("tidewater savepoint take --stop");
