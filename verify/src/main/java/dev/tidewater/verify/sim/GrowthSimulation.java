@@ -8,21 +8,17 @@ import dev.tidewater.engine.protocol.CommittedOffsets;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.GrowthChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
-import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.clients.GrowthAnswers;
 import dev.tidewater.verify.sim.clients.GrowthSenders;
 import dev.tidewater.verify.sim.clients.Operator;
-import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.faults.Nemesis;
-import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.Tallies;
-import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -32,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,16 +36,12 @@ import org.slf4j.LoggerFactory;
  * One seed's run of the {@link Tallies} job, whose input gains partitions up to three times in the usual storm. Producers learn each number
  * late. An operator answers when the job asks for the numbers, and may stop the job and start another from its savepoint.
  */
-final class GrowthSimulation extends Simulation {
+final class GrowthSimulation extends TalliesSimulation {
     private static final Logger LOG = LoggerFactory.getLogger(GrowthSimulation.class);
 
-    private final Dice dice;
-    private final Tallies.Shape shape;
-    private final Cluster cluster;
-    private final SimKafka kafka;
+    private final Dice briefCounts = new Dice(~seed);
     private final GrowthChecker checker;
     private final GrowthSenders senders;
-    private final Patience patience;
 
     /** All that the topic has had. */
     private final List<Integer> counts = new ArrayList<>();
@@ -127,37 +120,25 @@ final class GrowthSimulation extends Simulation {
         }
 
         void calm() {
-            LOG.info("the faults stop");
-            operator.stop();
-            nemesis.stop();
-            cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+            stopFaults(operator, nemesis);
         }
     }
 
     GrowthSimulation(long seed) {
-        super(seed);
-        dice = world.dice().fork();
-        shape = new Tallies.Shape(dice.chance(0.5) ? dice.spread(20, 2000) : 0, dice.chance(0.3));
-        cluster = new Cluster(world, scenario, _ -> Tallies.job(shape, scenario.partitioner()));
-        kafka = cluster.kafka();
+        super(seed, 0.5, 0.3);
         checker = new GrowthChecker(shape, world.coverage());
         senders = new GrowthSenders(world, scenario, kafka, checker);
-        patience = Patience.forSavepoints(world, cluster);
         counts.add(scenario.partitions());
         life = new Life();
     }
 
     @Override
     void play() {
-        LOG.info("seed {}: {} {}", seed, shape, scenario);
-        // The operator's order to trim what has been read goes to this topic, and so does nothing here.
-        kafka.grow(Ledger.INPUT, scenario.partitions());
-        kafka.observe((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry));
-        kafka.observe(checker);
+        prepare((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry), checker);
         cluster.start();
         patience.await("the job to be created", () -> unless(life.followed > 0, "it is not"));
         senders.start();
-        answerTheJob();
+        new GrowthAnswers(timeline(), dice, () -> life.operator, Tallies.INPUT, counts).start();
         watchGroupOffsets();
         life.storm();
         runForPartOfTheStorm();
@@ -217,9 +198,21 @@ final class GrowthSimulation extends Simulation {
 
     private void growTo(int count) {
         LOG.info("the input goes from {} partitions to {}", counts.getLast(), count);
+        // With event time, the records of a missed number may be late. After an earlier growth, they may put keys'
+        // order in doubt.
+        boolean mayBeBrief = !shape.isTimed() && counts.size() == 1;
+        List<Integer> brief = IntStream.range(counts.getLast() + 1, count)
+                .filter(_ -> mayBeBrief && briefCounts.chance(0.3))
+                .boxed()
+                .toList();
+        counts.addAll(brief);
         counts.add(count);
         kafka.growUnevenly(Tallies.INPUT, count, dice.spread(Timeline.MILLIS, 3 * Timeline.SECONDS));
         senders.learnWithin(dice.spread(Timeline.MILLIS, scenario.stormNanos()));
+        for (int missed : brief) {
+            world.coverage().reached(GrowthSituation.SENT_BY_A_BRIEF_NUMBER);
+            IntStream.range(0, briefCounts.between(1, 20)).forEach(_ -> senders.sendBy(missed));
+        }
     }
 
     /** Only a multiple keeps each key's order whatever producers believe. Any other number comes once the job has caught up with them all. */
@@ -260,21 +253,6 @@ final class GrowthSimulation extends Simulation {
         }
     }
 
-    /** Gives the true numbers, but only after the job has had time to go on by itself. */
-    private void answerTheJob() {
-        timeline().after(dice.spread(Timeline.SECONDS, 10 * Timeline.SECONDS), () -> {
-            if (life.operator.status().stream()
-                    .flatMap(job -> job.problems().stream())
-                    .anyMatch(problem -> problem.is(InputProblem.INPUT_GREW))) {
-                Remedy follow = new Remedy.FollowInput(
-                        Tallies.INPUT,
-                        counts.stream().filter(count -> count > life.followed).toList());
-                life.operator.client().remedy(follow, true, answer -> LOG.info("{}: {}", follow, answer));
-            }
-            answerTheJob();
-        });
-    }
-
     private SavepointId stop() {
         life.calm();
         patience.await("the job to stop at a savepoint", () -> {
@@ -287,7 +265,7 @@ final class GrowthSimulation extends Simulation {
     }
 
     private void restore(SavepointId id) {
-        InputSimulation.destroyTheJob(world, cluster, dice);
+        destroyTheJob();
         life = new Life();
         cluster.startFrom(new Origin(id, JobSchema.of(cluster.job(), List.of()), false, why -> {
                     throw new Violation("P10", why);
@@ -295,10 +273,6 @@ final class GrowthSimulation extends Simulation {
                 .allowingRepeats());
         patience.await("the new job to start", () -> unless(life.followed > 0, "it has not"));
         life.storm();
-    }
-
-    private void runForPartOfTheStorm() {
-        timeline().runFor(dice.uniform(scenario.stormNanos() / 8, scenario.stormNanos() / 2));
     }
 
     private void drain() {
@@ -313,9 +287,5 @@ final class GrowthSimulation extends Simulation {
         senders.touchEverything();
         patience.await("the last results", () -> checker.missingEvent().or(() -> checker.missingWindow(millis)));
         timeline().runFor(scenario.settings().failureTimeout().toNanos());
-    }
-
-    private static Optional<String> unless(boolean holds, String otherwise) {
-        return holds ? Optional.empty() : Optional.of(otherwise);
     }
 }
