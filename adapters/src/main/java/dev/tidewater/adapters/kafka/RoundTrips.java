@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Times each broker by the quickest of the calls that are made anyway. Only a broker that has answered none of them quickly is pinged,
- * so a node that is busy and well sends nothing more.
+ * so a node that is busy and well sends nothing more. A stall that the {@link LossProbe} finds counts instead of the quickest call.
  */
 final class RoundTrips {
     private static final long NONE = Long.MAX_VALUE;
@@ -31,6 +31,7 @@ final class RoundTrips {
     private final LongSupplier nowMillis;
     private final Consumer<Endpoint> ping;
     private final Map<Endpoint, Calls> byBroker = new HashMap<>();
+    private final LossProbe losses = new LossProbe();
 
     /** @param ping sends a request that a broker answers at once, on {@link Lane#PING} */
     RoundTrips(LongSupplier nowMillis, Consumer<Endpoint> ping) {
@@ -62,6 +63,9 @@ final class RoundTrips {
             calls.quickestMillis = Math.min(calls.quickestMillis, now - madeMillis);
             calls.unansweredSinceMillis = calls.open > 0 || calls.pinging ? now : NONE;
         }
+        if (losses.onEnded(broker, lane, now - madeMillis, answered, now) && !calls.pinging) {
+            ping.accept(broker);
+        }
     }
 
     /** Only members of the cluster are ever pinged, whatever names are asked for. */
@@ -86,8 +90,9 @@ final class RoundTrips {
 
     /** A call that has only just been made shows nothing either way. */
     private Optional<RoundTrip> tripOf(Endpoint broker, Calls calls) {
+        long stallMillis = losses.takeStallMillis(broker, nowMillis.getAsLong());
         if (calls.quickestMillis != NONE) {
-            return Optional.of(new RoundTrip(broker.toString(), calls.quickestMillis));
+            return Optional.of(new RoundTrip(broker.toString(), Math.max(calls.quickestMillis, stallMillis)));
         }
         long silentMillis =
                 calls.unansweredSinceMillis == NONE ? 0 : nowMillis.getAsLong() - calls.unansweredSinceMillis;

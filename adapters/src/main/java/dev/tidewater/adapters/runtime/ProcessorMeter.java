@@ -25,11 +25,17 @@ final class ProcessorMeter implements AutoCloseable {
     private record Sample(long nanos, long usedNanos, long queuedNanos) {}
 
     private final PauseMeter pauses = new PauseMeter(System::nanoTime);
+    private final StealMeter steal = new StealMeter(Path.of("/proc/stat"), System.nanoTime());
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final boolean hasSchedulerFigures = Files.isReadable(SCHEDULER_FIGURES);
     private long pausedNanos;
     private long queuedNanos;
     private long deniedNanos;
+    private long withheldNanos;
+
+    /** By this process's other threads. */
+    private long usedBesideNanos;
+
     private Sample lastSample = new Sample(System.nanoTime(), system.getProcessCpuTime(), 0);
     private boolean hasIdleCore;
 
@@ -37,10 +43,15 @@ final class ProcessorMeter implements AutoCloseable {
         long paused = pauses.read().pausedNanos();
         long queued = hasSchedulerFigures ? readQueuedNanos() : 0;
         // A long wait for a core shows in both.
-        deniedNanos += Math.max(paused - pausedNanos, queued - queuedNanos);
+        long denied = Math.max(paused - pausedNanos, queued - queuedNanos);
+        long used = system.getProcessCpuTime();
+        long usedBeside = used - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        deniedNanos += denied;
+        withheldNanos += Math.max(steal.takeNanos(System.nanoTime()), denied - (usedBeside - usedBesideNanos));
+        usedBesideNanos = usedBeside;
         pausedNanos = paused;
         queuedNanos = queued;
-        return new ProcessorTime(deniedNanos, system.getProcessCpuTime());
+        return new ProcessorTime(deniedNanos, used, withheldNanos);
     }
 
     boolean hasIdleCore() {

@@ -51,6 +51,35 @@ class RoundTripsTest {
     }
 
     @Test
+    void aLinkThatLosesPacketsIsSlowThoughMostCallsAreQuick() {
+        call(Lane.APPEND, 210);
+        call(Lane.PUBLISH, 210);
+
+        for (int round = 0; round < 3; round++) {
+            answerPings(9, 1);
+            answerPings(1, 205);
+            call(Lane.READ, 2);
+            assertThat(read()).containsExactly(205L);
+        }
+        answerPings(64, 1);
+        assertThat(read()).containsExactly(1L);
+    }
+
+    @Test
+    void slowWritesOverASoundLinkCostOneShortTrainOfPings() {
+        call(Lane.APPEND, 240);
+        call(Lane.APPEND, 240);
+        answerPings(64, 1);
+        for (int round = 0; round < 10; round++) {
+            call(Lane.APPEND, 240);
+            call(Lane.READ, 1);
+            assertThat(read()).containsExactly(1L);
+        }
+
+        assertThat(pings).isEqualTo(64);
+    }
+
+    @Test
     void onlyMembersOfTheClusterArePingedOnRequest() {
         assertThat(trips.read(List.of(BROKER), Set.of("elsewhere:1"))).isEmpty();
         assertThat(pings).isZero();
@@ -62,6 +91,13 @@ class RoundTripsTest {
     private void ping(Endpoint broker) {
         pings++;
         trips.onCall(broker, Lane.PING);
+    }
+
+    private void answerPings(int count, long millis) {
+        for (int answered = 0; answered < count; answered++) {
+            nowMillis += millis;
+            trips.onEnded(BROKER, Lane.PING, nowMillis - millis, true);
+        }
     }
 
     private void call(Lane lane, long millis) {

@@ -3,7 +3,7 @@ package dev.tidewater.engine.port;
 import dev.tidewater.engine.wire.Field;
 
 /**
- * How long a broker takes to answer this node at best, or how long it has given no answer.
+ * How long a broker takes to answer this node at best, or how long it has given no answer, or how long a lost packet has held one up.
  *
  * @param broker its host and port
  */

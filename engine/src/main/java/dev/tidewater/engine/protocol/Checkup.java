@@ -11,12 +11,14 @@ import java.util.List;
  * @param waitMillis about how long its oldest event has waited to be read, committed and published
  * @param stolenPercent the share of the time in which it was denied the processor, beyond what its own threads used
  * @param diskMillis how long the disk took over one tiny write and one tiny read, or has taken so far
+ * @param withheldPercent the share of the time that a hypervisor or other processes took from it. It fails no checkup, since it grows with the load
  */
 public record Checkup(
         @Field(1) long waitMillis,
         @Field(2) long stolenPercent,
         @Field(3) long diskMillis,
-        @Field(4) List<RoundTrip> slowBrokers) {
+        @Field(4) List<RoundTrip> slowBrokers,
+        @Field(value = 620, optional = true) long withheldPercent) {
     public static final long SLOW_STOLEN_PERCENT = 60;
     public static final long SLOW_DISK_MILLIS = 75;
 

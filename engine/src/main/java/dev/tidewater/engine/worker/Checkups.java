@@ -58,6 +58,10 @@ final class Checkups {
                         }));
     }
 
+    private long percentUntil(long nowNanos, long partNanos) {
+        return Math.clamp(100 * partNanos / Math.max(1, nowNanos - lastNanos), 0, 100);
+    }
+
     private void check(List<RoundTrip> trips) {
         long now = ports.loop().nanos();
         ProcessorTime time = ports.loop().processorTime();
@@ -68,12 +72,12 @@ final class Checkups {
         long deniedMillis = TimeUnit.NANOSECONDS.toMillis(deniedNanos);
         Checkup checkup = new Checkup(
                 TimeUnit.NANOSECONDS.toMillis(waitNanos.getAsLong()),
-                Math.clamp(100 * stolenNanos / Math.max(1, now - lastNanos), 0, 100),
+                percentUntil(now, stolenNanos),
                 Math.max(0, TimeUnit.NANOSECONDS.toMillis(disk.time()) - deniedMillis),
                 trips.stream()
                         .map(trip -> new RoundTrip(trip.broker(), trip.millis() - deniedMillis))
                         .filter(RoundTrip::isSlow)
-                        .toList());
+                        .toList(), percentUntil(now, time.withheldNanos() - lastTime.withheldNanos()));
         lastNanos = now;
         lastTime = time;
         unsent = Optional.of(checkup);

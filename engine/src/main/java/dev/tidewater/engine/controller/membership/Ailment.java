@@ -9,6 +9,8 @@ record Ailment(Part part, String words) {
     enum Part {
         PROCESSOR,
         DISK,
-        NETWORK
+        NETWORK,
+        /** It passes every probe and still falls behind, so it can hand its ranges over, and cannot show as a spare that it is well. */
+        THROUGHPUT
     }
 }

@@ -192,7 +192,7 @@ public final class Assignments {
                                 .orElse(state.layout()),
                         member.admission(),
                         grants,
-                        state.isDismissed(member),
+                        state.isDismissed(member) && !roster.isBeingReplaced(term),
                         state.remedies().standing(),
                         member.resumptions(),
                         hungCallsFor(member, grants),

@@ -75,6 +75,7 @@ public final class HeartbeatTracker {
         double harm;
 
         boolean onProbation;
+        boolean beingReplaced;
 
         private long firstHeardNanos = Long.MAX_VALUE;
         private long serial;
@@ -231,6 +232,11 @@ public final class HeartbeatTracker {
                         .filter(report ->
                                 of(term).fault.isEmpty() && !report.store().wrong())
                         .isPresent();
+    }
+
+    /** Whether it is slow, and is to hand its ranges to a spare. It then becomes a spare itself, and does not exit. */
+    public boolean isBeingReplaced(Term term) {
+        return of(term).beingReplaced;
     }
 
     /** Whether it is too soon to say if it can commit. */

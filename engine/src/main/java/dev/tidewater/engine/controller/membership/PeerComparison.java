@@ -47,8 +47,8 @@ final class PeerComparison {
     }
 
     /** Of two in the middle it takes the higher, which favours the accused. */
-    static long median(List<Checkup> checkups, ToLongFunction<Checkup> figure) {
-        return checkups.stream()
+    static <T> long median(List<T> all, ToLongFunction<T> figure) {
+        return all.stream()
                 .mapToLong(figure)
                 .sorted()
                 .skip(checkups.size() / 2)

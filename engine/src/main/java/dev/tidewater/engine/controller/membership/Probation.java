@@ -47,13 +47,17 @@ final class Probation {
     void begin(String id, Ailment ailment, FailoverCost cost, long nowNanos) {
         byId.values().removeIf(entry -> nowNanos - entry.heardNanos > FORGOTTEN_AFTER_NANOS);
         Entry earlier = byId.get(id);
-        long periodNanos = 2 * Math.max(cost.landingNanos(), earlier == null ? 0 : earlier.periodNanos);
+        long periodNanos = ailment.part() == Ailment.Part.THROUGHPUT ? Long.MAX_VALUE : 2 * Math.max(cost.landingNanos(), earlier == null ? 0 : earlier.periodNanos);
         byId.put(
                 id,
                 new Entry(
                         ailment,
                         Math.clamp(periodNanos, firstPeriodNanos, firstPeriodNanos << MAX_DOUBLINGS),
                         nowNanos));
+    }
+
+    void end(String id) {
+        byId.remove(id);
     }
 
     /** Time in which it was not heard from is not time in which it was well. */

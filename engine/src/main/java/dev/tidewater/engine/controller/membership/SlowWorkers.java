@@ -1,5 +1,7 @@
 package dev.tidewater.engine.controller.membership;
 
+import dev.tidewater.engine.protocol.Demand;
+import java.time.Duration;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes the ranges from a worker whose machine is slow, and keeps it on {@link Probation}. The worker is fenced, since a drain would go
  * through the slow machine. Late events alone never lead to that: its checkups must show a cause which its peers do not share,
- * and the harm must exceed the {@link FailoverCost}, at the price that the {@link ReplacementBudget} asks. See journal/decisions/slow-workers.md.
+ * and the harm must exceed the {@link FailoverCost}, at the price that the {@link ReplacementBudget} asks. One that only
+ * {@link SlowProcessors} finds still works, and so is left by an ordinary move. See journal/decisions/slow-workers.md.
  */
 final class SlowWorkers {
     private static final Logger LOG = LoggerFactory.getLogger(SlowWorkers.class);
@@ -40,6 +43,8 @@ final class SlowWorkers {
     /** A move makes a sound machine look slow, and a failover would throw away what has been copied. */
     private static final int PRICE_IN_A_MOVE = 32;
 
+    private static final long BETWEEN_LOOKS_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker roster;
@@ -47,8 +52,10 @@ final class SlowWorkers {
     private final BiConsumer<Member, String> fence;
     private final SlowBrokers brokers;
     private final PeerComparison comparison;
+    private final SlowProcessors processors = new SlowProcessors();
     private final Probation probation;
     private final ReplacementBudget budget;
+    private long nextLookNanos = Long.MIN_VALUE;
 
     /** @param storeIsSound whether the store could give a new owner all its state */
     SlowWorkers(
@@ -73,11 +80,22 @@ final class SlowWorkers {
 
     void tick(long nowNanos) {
         budget.tick(this::isWell, nowNanos);
+        if (nowNanos >= nextLookNanos) {
+            nextLookNanos = nowNanos + BETWEEN_LOOKS_NANOS;
+            processors.look(
+                    state.members().stream().flatMap(member -> workOf(member).stream()).toList(), lateMillis());
+        }
     }
 
     void onReport(Member member, Report report) {
         report.checkup().ifPresent(checkup -> onCheckup(member, report, checkup));
-        roster.of(member.term()).onProbation = probation.of(member.id()).isPresent();
+        HeartbeatTracker.Presence presence = roster.of(member.term());
+        if (presence.beingReplaced) {
+            followReplacement(member);
+        } else if (member.role() == Role.ACTIVE && roster.isAlive(member.term())) {
+            processors.ailmentOf(member.term()).ifPresent(ailment -> replaceIfItWouldGain(member, ailment));
+        }
+        presence.onProbation = probation.of(member.id()).isPresent();
     }
 
     List<Problem> problems() {
@@ -90,10 +108,12 @@ final class SlowWorkers {
                         id,
                         id + " is given no ranges until it has been well for a while. It was found slow: "
                                 + served.get().words()));
-            } else if (member.role() == Role.ACTIVE && roster.of(member.term()).strikes == STRIKES_THAT_LAST) {
+            } else if (member.role() == Role.ACTIVE) {
                 checkupOf(member)
                         .filter(this::isWorthNaming)
-                        .flatMap(checkup -> comparison.ailmentOf(checkup, isMoving(member), List.of()))
+                        .flatMap(checkup -> roster.of(member.term()).strikes == STRIKES_THAT_LAST
+                                ? comparison.ailmentOf(checkup, isMoving(member), List.of())
+                                : processors.ailmentOf(member.term()))
                         .ifPresent(ailment -> problems.add(WorkerProblem.WORKER_SLOW.of(
                                 id, id + " is slow, since " + ailment.words() + "; mend or replace its machine")));
             }
@@ -157,8 +177,12 @@ final class SlowWorkers {
     private boolean wouldGain(Member member, Checkup checkup, Ailment ailment) {
         return checkup.waitMillis() >= lateMillis()
                 && roster.of(member.term()).harm >= budget.price() * (isMoving(member) ? PRICE_IN_A_MOVE : 1)
-                && PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis()
-                && hasRelief(member, checkup)
+                && hasRelief(member, checkup.waitMillis() > context.settings().latencyObjective().toMillis())
+                && isItsOwnTrouble(member, ailment);
+    }
+
+    private boolean isItsOwnTrouble(Member member, Ailment ailment) {
+        return PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis()
                 && !budget.cameWithItsRanges(member.id(), rangesOf(member), ailment.part());
     }
 
@@ -189,9 +213,7 @@ final class SlowWorkers {
     }
 
     /** Workers that have their own load take on more only once the objective is missed. */
-    private boolean hasRelief(Member slow, Checkup checkup) {
-        boolean isDire =
-                checkup.waitMillis() > context.settings().latencyObjective().toMillis();
+    private boolean hasRelief(Member slow, boolean isDire) {
         return state.members().stream()
                 .filter(other -> other.role() == Role.SPARE || (isDire && other.role() == Role.ACTIVE))
                 .filter(other -> !other.term().equals(slow.term()))
@@ -201,9 +223,34 @@ final class SlowWorkers {
     private void leave(Member member, Checkup checkup, Ailment ailment) {
         LOG.warn("{} is slower than its peers: {}", member.id(), checkup);
         context.ports().witness().saw(CoverageMark.SLOW_WORKER_FENCED);
-        budget.add(member.id(), rangesOf(member), ailment.part(), context.nanos());
-        probation.begin(member.id(), ailment, costOf(member), context.nanos());
+        takeOut(member, ailment);
         fence.accept(member, "its events are late, and " + ailment.words());
+    }
+
+    private void replaceIfItWouldGain(Member member, Ailment ailment) {
+        if (hasRoom()
+                && hasRelief(member, false)
+                && isItsOwnTrouble(member, ailment)
+                && storeIsSound.getAsBoolean()
+                && !roster.hasStoreBacklog(member.term())) {
+            LOG.warn("{} is slower than its peers, and hands its ranges to a spare, since {}", member.id(), ailment.words());
+            takeOut(member, ailment);
+            roster.of(member.term()).beingReplaced = true;
+        }
+    }
+
+    private void followReplacement(Member member) {
+        if (state.isDismissed(member)) {
+            fence.accept(member, "it is slow, and its ranges have moved");
+        } else if (member.role() == Role.ACTIVE && !hasRelief(member, false)) {
+            roster.of(member.term()).beingReplaced = false;
+            probation.end(member.id());
+        }
+    }
+
+    private void takeOut(Member member, Ailment ailment) {
+        budget.add(member.id(), rangesOf(member), ailment.part(),  context.nanos());
+        probation.begin(member.id(), ailment,  costOf(member), context.nanos());
     }
 
     /** A cause is named well before the objective is missed, but not while nobody would notice it. */
@@ -213,6 +260,21 @@ final class SlowWorkers {
 
     private boolean isMoving(Member member) {
         return state.tenuresOf(member.term()).anyMatch(epoch -> !epoch.isCurrent() || !roster.hasLanded(epoch));
+    }
+
+    /** While state arrives, calls cost more than they will. */
+    private Optional<SlowProcessors.Worker> workOf(Member member) {
+        List<EpochState> epochs = state.tenuresOf(member.term()).filter(EpochState::isCurrent).toList();
+        if (epochs.isEmpty() || state.isOfFormerGraph(member.term()) || !epochs.stream().allMatch(roster::hasLanded)) {
+            return Optional.empty();
+        }
+        List<SlowProcessors.Share> shares = new ArrayList<>();
+        for (Demand demand : roster.reportOf(member.term()).map(Report::demands).orElse(List.of())) {
+            state.findTenure(demand.epoch())
+                    .map(epoch -> epoch.range().partition())
+                    .ifPresent(id -> shares.add(new SlowProcessors.Share(state.layout().ids().stageOf(id), id, demand)));
+        }
+        return checkupOf(member).map(checkup -> new SlowProcessors.Worker(member.term(), checkup, shares));
     }
 
     private List<Range> rangesOf(Member member) {

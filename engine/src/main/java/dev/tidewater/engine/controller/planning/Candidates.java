@@ -121,7 +121,7 @@ final class Candidates {
     }
 
     /**
-     * The active workers that are not stopping. One whose store has become the wrong one is left out, so that the next plan takes its
+     * The active workers that are not stopping. One whose store has become the wrong one, or that is too slow, is left out, so that the next plan takes its
      * ranges rather than give it more, unless none is better off.
      */
     List<Term> staying() {
@@ -129,7 +129,7 @@ final class Candidates {
                 .filter(term -> roster.stanceOf(term) != Readiness.STOPPING)
                 .toList();
         List<Term> able =
-                willing.stream().filter(term -> !hasLostTheStore(term)).toList();
+                willing.stream().filter(term -> !hasLostTheStore(term) && !roster.isBeingReplaced(term)).toList();
         return able.isEmpty() ? willing : able;
     }
 

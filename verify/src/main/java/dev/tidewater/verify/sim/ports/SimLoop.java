@@ -53,6 +53,8 @@ public final class SimLoop implements Loop {
     private long pausedAtNanos;
     private long deniedNanos;
     private long usedNanos;
+    private long withheldNanos;
+    private double withheldShare;
     private int longCalls;
     private boolean onAnotherThread;
     private int suspensions;
@@ -79,7 +81,7 @@ public final class SimLoop implements Loop {
     /** Only a pause denies it the processor, and only its own background work uses any. */
     @Override
     public ProcessorTime processorTime() {
-        return new ProcessorTime(deniedNanos, usedNanos);
+        return new ProcessorTime(deniedNanos, usedNanos, withheldNanos);
     }
 
     /** Some calls cannot be suspended, as under a native frame, and in some processes none can. */
@@ -168,8 +170,15 @@ public final class SimLoop implements Loop {
 
     /** Like {@link #occupy}, but calls in one turn add up, and the engine's clock shows that the time has passed. */
     public void spend(long nanos) {
-        spentUntilNanos = Math.max(spentUntilNanos, steadyNanos()) + nanos;
+        long lostNanos = Math.round(nanos * withheldShare / (1 - withheldShare));
+        withheldNanos += lostNanos;
+        spentUntilNanos = Math.max(spentUntilNanos, steadyNanos()) + nanos + lostNanos;
         occupy(spentUntilNanos - steadyNanos());
+    }
+
+    /** From now on its host takes this share of the time that it {@linkplain #spend spends}, in slices too short to be pauses. */
+    public void withhold(double share) {
+        withheldShare = share;
     }
 
     /** Returns what wakes the process. */
