@@ -77,7 +77,8 @@ final class Checkups {
                 trips.stream()
                         .map(trip -> new RoundTrip(trip.broker(), trip.millis() - deniedMillis))
                         .filter(RoundTrip::isSlow)
-                        .toList(), percentUntil(now, time.withheldNanos() - lastTime.withheldNanos()));
+                        .toList(),
+                percentUntil(now, time.withheldNanos() - lastTime.withheldNanos()));
         lastNanos = now;
         lastTime = time;
         unsent = Optional.of(checkup);

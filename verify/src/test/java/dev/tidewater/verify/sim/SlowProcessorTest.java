@@ -31,7 +31,9 @@ class SlowProcessorTest extends StagedFleet {
         assertThat(activeWorkers()).hasSize(3).doesNotContain(slow);
         assertThat(takeLongestWaitMillis()).isLessThan(2_000);
         ownership.requireNoFailover("the worker still worked");
-        assertThat(status().workers()).filteredOn(worker -> worker.role() == JobStatus.Role.SPARE).hasSize(1);
+        assertThat(status().workers())
+                .filteredOn(worker -> worker.role() == JobStatus.Role.SPARE)
+                .hasSize(1);
         awaitProblem(WorkerProblem.WORKER_ON_PROBATION, "its host withholds");
         assertEveryEventIsAnswered();
     }

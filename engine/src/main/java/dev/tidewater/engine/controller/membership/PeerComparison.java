@@ -51,7 +51,7 @@ final class PeerComparison {
         return all.stream()
                 .mapToLong(figure)
                 .sorted()
-                .skip(checkups.size() / 2)
+                .skip(all.size() / 2)
                 .findFirst()
                 .orElse(0);
     }

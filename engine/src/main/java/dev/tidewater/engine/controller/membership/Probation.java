@@ -47,7 +47,9 @@ final class Probation {
     void begin(String id, Ailment ailment, FailoverCost cost, long nowNanos) {
         byId.values().removeIf(entry -> nowNanos - entry.heardNanos > FORGOTTEN_AFTER_NANOS);
         Entry earlier = byId.get(id);
-        long periodNanos = ailment.part() == Ailment.Part.THROUGHPUT ? Long.MAX_VALUE : 2 * Math.max(cost.landingNanos(), earlier == null ? 0 : earlier.periodNanos);
+        long periodNanos = ailment.part() == Ailment.Part.THROUGHPUT
+                ? Long.MAX_VALUE
+                : 2 * Math.max(cost.landingNanos(), earlier == null ? 0 : earlier.periodNanos);
         byId.put(
                 id,
                 new Entry(

@@ -24,7 +24,8 @@ final class SlowProcessors {
     private record Proof(int looks, double timesDearer, int partitions, String words) {}
 
     private static final Proof WITHHELD = new Proof(3, 1.25, 1, "its host withholds much of its processor");
-    private static final Proof UNEXPLAINED = new Proof(30, 2, 2, "each event takes it far longer than it takes its peers");
+    private static final Proof UNEXPLAINED =
+            new Proof(30, 2, 2, "each event takes it far longer than it takes its peers");
 
     private static final long MUCH_WITHHELD_PERCENT = 25;
     private static final int TIMES_THE_PEERS_WITHHELD = 3;
@@ -86,7 +87,8 @@ final class SlowProcessors {
             spell.usualWithheld += usualWithheld;
             boolean shouldKeepUpAndDoesNot = worker.arrivals() <= LIKE_LOAD * usualArrivals
                     && waitMillis >= CATCHING_UP * spell.longestWaitMillis;
-            spell.ailment = shouldKeepUpAndDoesNot || spell.ailment.isPresent() ? judge(worker, spell) : Optional.empty();
+            spell.ailment =
+                    shouldKeepUpAndDoesNot || spell.ailment.isPresent() ? judge(worker, spell) : Optional.empty();
         }
     }
 
@@ -98,8 +100,9 @@ final class SlowProcessors {
         boolean isWithheld = spell.withheld
                 >= Math.max(MUCH_WITHHELD_PERCENT * spell.looks, TIMES_THE_PEERS_WITHHELD * spell.usualWithheld);
         Proof proof = isWithheld ? WITHHELD : UNEXPLAINED;
-        List<Share> called =
-                worker.shares().stream().filter(share -> share.nanosPerCall() > 0).toList();
+        List<Share> called = worker.shares().stream()
+                .filter(share -> share.nanosPerCall() > 0)
+                .toList();
         boolean isProved = spell.looks >= proof.looks()
                 && called.stream().map(Share::partition).distinct().count() >= proof.partitions()
                 && called.stream()

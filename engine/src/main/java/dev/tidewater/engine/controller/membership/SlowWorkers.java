@@ -1,7 +1,5 @@
 package dev.tidewater.engine.controller.membership;
 
-import dev.tidewater.engine.protocol.Demand;
-import java.time.Duration;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -9,11 +7,13 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Checkup;
+import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -83,7 +83,10 @@ final class SlowWorkers {
         if (nowNanos >= nextLookNanos) {
             nextLookNanos = nowNanos + BETWEEN_LOOKS_NANOS;
             processors.look(
-                    state.members().stream().flatMap(member -> workOf(member).stream()).toList(), lateMillis());
+                    state.members().stream()
+                            .flatMap(member -> workOf(member).stream())
+                            .toList(),
+                    lateMillis());
         }
     }
 
@@ -177,7 +180,10 @@ final class SlowWorkers {
     private boolean wouldGain(Member member, Checkup checkup, Ailment ailment) {
         return checkup.waitMillis() >= lateMillis()
                 && roster.of(member.term()).harm >= budget.price() * (isMoving(member) ? PRICE_IN_A_MOVE : 1)
-                && hasRelief(member, checkup.waitMillis() > context.settings().latencyObjective().toMillis())
+                && hasRelief(
+                        member,
+                        checkup.waitMillis()
+                                > context.settings().latencyObjective().toMillis())
                 && isItsOwnTrouble(member, ailment);
     }
 
@@ -233,7 +239,10 @@ final class SlowWorkers {
                 && isItsOwnTrouble(member, ailment)
                 && storeIsSound.getAsBoolean()
                 && !roster.hasStoreBacklog(member.term())) {
-            LOG.warn("{} is slower than its peers, and hands its ranges to a spare, since {}", member.id(), ailment.words());
+            LOG.warn(
+                    "{} is slower than its peers, and hands its ranges to a spare, since {}",
+                    member.id(),
+                    ailment.words());
             takeOut(member, ailment);
             roster.of(member.term()).beingReplaced = true;
         }
@@ -249,8 +258,8 @@ final class SlowWorkers {
     }
 
     private void takeOut(Member member, Ailment ailment) {
-        budget.add(member.id(), rangesOf(member), ailment.part(),  context.nanos());
-        probation.begin(member.id(), ailment,  costOf(member), context.nanos());
+        budget.add(member.id(), rangesOf(member), ailment.part(), context.nanos());
+        probation.begin(member.id(), ailment, costOf(member), context.nanos());
     }
 
     /** A cause is named well before the objective is missed, but not while nobody would notice it. */
@@ -264,15 +273,19 @@ final class SlowWorkers {
 
     /** While state arrives, calls cost more than they will. */
     private Optional<SlowProcessors.Worker> workOf(Member member) {
-        List<EpochState> epochs = state.tenuresOf(member.term()).filter(EpochState::isCurrent).toList();
-        if (epochs.isEmpty() || state.isOfFormerGraph(member.term()) || !epochs.stream().allMatch(roster::hasLanded)) {
+        List<EpochState> epochs =
+                state.tenuresOf(member.term()).filter(EpochState::isCurrent).toList();
+        if (epochs.isEmpty()
+                || state.isOfFormerGraph(member.term())
+                || !epochs.stream().allMatch(roster::hasLanded)) {
             return Optional.empty();
         }
         List<SlowProcessors.Share> shares = new ArrayList<>();
         for (Demand demand : roster.reportOf(member.term()).map(Report::demands).orElse(List.of())) {
             state.findTenure(demand.epoch())
                     .map(epoch -> epoch.range().partition())
-                    .ifPresent(id -> shares.add(new SlowProcessors.Share(state.layout().ids().stageOf(id), id, demand)));
+                    .ifPresent(id -> shares.add(
+                            new SlowProcessors.Share(state.layout().ids().stageOf(id), id, demand)));
         }
         return checkupOf(member).map(checkup -> new SlowProcessors.Worker(member.term(), checkup, shares));
     }

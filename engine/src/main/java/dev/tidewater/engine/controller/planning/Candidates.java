@@ -128,8 +128,9 @@ final class Candidates {
         List<Term> willing = active().stream()
                 .filter(term -> roster.stanceOf(term) != Readiness.STOPPING)
                 .toList();
-        List<Term> able =
-                willing.stream().filter(term -> !hasLostTheStore(term) && !roster.isBeingReplaced(term)).toList();
+        List<Term> able = willing.stream()
+                .filter(term -> !hasLostTheStore(term) && !roster.isBeingReplaced(term))
+                .toList();
         return able.isEmpty() ? willing : able;
     }
 

@@ -66,7 +66,9 @@ class SlowProcessorsTest {
 
     private Worker peer(int term) {
         return new Worker(
-                new Term(term), waiting(30), List.of(share(2 * term, peersNanos, 1), share(2 * term + 1, peersNanos, 1)));
+                new Term(term),
+                waiting(30),
+                List.of(share(2 * term, peersNanos, 1), share(2 * term + 1, peersNanos, 1)));
     }
 
     private static Checkup waiting(long millis) {
@@ -74,6 +76,7 @@ class SlowProcessorsTest {
     }
 
     private static Share share(int partition, long nanosPerCall, int load) {
-        return new Share(0, partition, new Demand(new Epoch(1), List.of(), nanosPerCall, List.of(), load * 300_000L, 0));
+        return new Share(
+                0, partition, new Demand(new Epoch(1), List.of(), nanosPerCall, List.of(), load * 300_000L, 0));
     }
 }
