@@ -36,6 +36,18 @@ and a worker for one collection of 1.2 s. Such a failover had a longest wait of 
 So the first two stalls of 3 s in ten minutes still cost a failover each. No rule can both wait for those and leave a lasting one within 2 s.
 In `SlowLinksTest`, whose state is tiny and so free to move, the budget alone lets 4 workers be fenced in 40 s. With witnesses, none is.
 
+## What the probes did not see
+At 320 workers, one host withheld 45% of a processor, and its worker handled a fifth of its events for minutes. The check for theft subtracts all that the process itself uses, so on a busy worker it read 0.
+
+| option | verdict |
+| --- | --- |
+| lower the threshold of that check | It sees no slice under 40 ms, and a fence is the wrong tool for a worker that still works. Not built. |
+| cost for a call beside the peers' present cost | The last worker to end a billing run, or to fill its cache, looks the same. Not built. |
+| **cost beside the peers' highest cost since it fell behind** | That excuses both. Dear keys still look the same, so it needs two partitions and 30 s, unless the kernel's count of stolen time agrees. |
+
+A link that only loses packets has quick round trips at best. The kernel's count of retransmissions is for a whole network namespace, and four pings a second would need ten seconds for a verdict.
+So after two slow calls, `LossProbe` pings one broker back to back, until 64 in a row are quick. On a lossy link that train stands still nearly all the time. On a sound one it costs 13 pings a second at most.
+
 ## Wrong guesses
 - Harm was first the plain sum of lateness. Steady waits of 600 ms then bought a failover of 3 s within two seconds. Lateness now counts by its square.
 - A worker's wait was its oldest uncommitted event's plus its oldest unpublished commit's. One stall holds up both, so 2.5 s were reported as 5.
@@ -44,5 +56,5 @@ In `SlowLinksTest`, whose state is tiny and so free to move, the budget alone le
   The simulator has no sockets and could not see that. `KafkaLogIT` does now.
 
 ## What it misses
-A link that only loses packets has quick round trips at best, so it passes. While most peers' events are late too, nobody is left, even a machine that really is slow.
+While most peers' events are late too, nobody is left, even a machine that really is slow.
 [The measurements](../../bench/sick/README.md#figures) are with the benchmark.

@@ -44,6 +44,14 @@ public final class Credentials {
         }
     }
 
+    /** The same, with more settings for Kafka's clients. */
+    public Credentials with(Map<String, String> kafkaSettings) {
+        Properties all = new Properties();
+        all.putAll(kafka);
+        all.putAll(kafkaSettings);
+        return new Credentials(all, tls, token);
+    }
+
     public Map<String, Object> addedTo(Map<String, Object> kafkaConfig) {
         Map<String, Object> all = new HashMap<>(kafkaConfig);
         kafka.stringPropertyNames().forEach(name -> all.put(name, kafka.getProperty(name)));

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ final class Options {
             "--avoid-quarter-hour",
             "--bill",
             "--bill-all",
+            "--client-set",
             "--lanes");
 
     private static final int EVENTS_PER_SECOND_PER_LANE = 200_000;
@@ -198,6 +200,12 @@ final class Options {
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting of the engine; repeatable.")
     List<String> settings = new ArrayList<>();
+
+    @Option(
+            names = "--client-set",
+            paramLabel = "NAME=VALUE",
+            description = "A setting of the metering load's and the relay's Kafka clients; repeatable.")
+    Map<String, String> clientSettings = new HashMap<>();
 
     @Option(names = "--worker-heap", paramLabel = "SIZE", description = "Each worker's heap, such as 2g.")
     @Nullable

@@ -59,7 +59,12 @@ final class Run {
         this.engine = engine;
         this.load = load;
         this.relay = options.relay
-                ? Optional.of(new Relay(load, options.shard, engine.bootstrap(), engine.credentials(), options.linger))
+                ? Optional.of(new Relay(
+                        load,
+                        options.shard,
+                        engine.bootstrap(),
+                        engine.credentials().with(options.clientSettings),
+                        options.linger))
                 : Optional.empty();
         this.cores = options.handicaps.pin && options.url == null ? Optional.of(new Cores()) : Optional.empty();
         this.display = new Display(load, this::second, options.progressInterval);

@@ -71,7 +71,11 @@ abstract class Scenario implements Callable<Integer> {
     }
 
     Workload connect(Engine engine) throws InterruptedException {
-        return new Load(options.load(), engine.bootstrap(), engine.keys(), engine.credentials());
+        return new Load(
+                options.load(),
+                engine.bootstrap(),
+                engine.keys(),
+                engine.credentials().with(options.clientSettings));
     }
 
     /** Whether {@link #play} calls {@link Run#pin} itself. */

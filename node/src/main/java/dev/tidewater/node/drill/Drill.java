@@ -55,6 +55,7 @@ public final class Drill {
     private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
     private static final Duration HUNG_AFTER = Duration.ofSeconds(10);
     private static final int PLANS_BEFORE_FAILOVER = 6;
+    private static final int PLANS_BEFORE_EARLY_FAILOVER = 3;
     private static final int WORKERS = 3;
     private static final Duration BETWEEN_MOVES = Duration.ofMillis(60);
 
@@ -92,6 +93,7 @@ public final class Drill {
     private final CompilerWatch compiler = new CompilerWatch();
     private volatile long plans;
     private volatile boolean storeIsWarm;
+    private volatile boolean onlyFailsOver;
     private boolean lostAWorker;
 
     /** @param claimThread runs first on the thread that runs the job's code */
@@ -127,6 +129,11 @@ public final class Drill {
                 closedCleanly.complete(!abandonIfHung() && !ended.isCompletedExceptionally());
             }
         });
+    }
+
+    /** Has it lose a worker early, and end as soon as that is over. */
+    void keepToOneFailover() {
+        onlyFailsOver = true;
     }
 
     boolean isRunning() {
@@ -272,9 +279,13 @@ public final class Drill {
 
     private void act(Client client, long plan) {
         plans = plan;
-        if (lostAWorker && storeIsWarm && feed.hasPlayedEnough() && compiler.isQuiet()) {
+        if (lostAWorker && onlyFailsOver) {
+            if (plan > PLANS_BEFORE_EARLY_FAILOVER) {
+                ended.complete("it has been through a failover");
+            }
+        } else if (lostAWorker && storeIsWarm && feed.hasPlayedEnough() && compiler.isQuiet()) {
             ended.complete("little is left to compile");
-        } else if (plan >= PLANS_BEFORE_FAILOVER && !lostAWorker) {
+        } else if (plan >= (onlyFailsOver ? PLANS_BEFORE_EARLY_FAILOVER : PLANS_BEFORE_FAILOVER) && !lostAWorker) {
             lostAWorker = true;
             hosts.getLast().lifetime().end();
             hosts.getLast().network().close();

@@ -29,6 +29,7 @@ import dev.tidewater.engine.wire.UnsupportedFormatException;
 import dev.tidewater.engine.worker.CallWatch;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.console.Console;
+import dev.tidewater.node.drill.FailoverDrill;
 import dev.tidewater.node.drill.InputSampler;
 import dev.tidewater.node.drill.PlannerDrill;
 import dev.tidewater.node.drill.WarmUp;
@@ -228,6 +229,7 @@ public final class Node {
             ControllerLevels levels,
             Optional<String> consumerGroup) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
+        Thread.ofPlatform().name("failover-drill").daemon().start(() -> FailoverDrill.run(defences.peers()));
         Services.awaitKafka(config, api::waitsFor);
         StageOptions stages = config.loaded().choice().inheritance().stageOptions();
         Orders orders = new Orders(
