@@ -77,7 +77,7 @@ final class ReplacementBudget {
         long passed = recent.stream()
                 .filter(replacement -> !replacement.open && !replacement.troubleLasted)
                 .count();
-        return Math.min(1, FIRST_PRICE * Math.pow(RISE, passed)) * Math.pow(RISE, open().count());
+        return Math.min(1, FIRST_PRICE * Math.pow(RISE, (double) passed)) * Math.pow(RISE, (double) open().count());
     }
 
     /** If the same ranges make one machine after another slow, the machines are not at fault. */
