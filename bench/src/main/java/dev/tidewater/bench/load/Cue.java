@@ -29,12 +29,21 @@ public sealed interface Cue {
     /** Only the run's usual live traffic goes on. */
     record Calm() implements Cue {}
 
+    /** The input has got so many partitions. The lanes learn that one after another, this far apart. */
+    record Spread(int partitions, long startMicros, long apartMicros) implements Cue {}
+
     /** Live traffic stops. */
     record Stop() implements Cue {}
 
     /** Live traffic stops for good, and each shard goes on to its last checks. */
     record End() implements Cue {}
 
-    /** The one cue that the other shards give: this one's history is in. */
-    record Ready(int shard) implements Cue {}
+    /** The one cue that the other shards give: this one has come so far. */
+    record Ready(int shard, Milestone milestone) implements Cue {}
+
+    enum Milestone {
+        /** The shard could send its history. All begin together, or the job would see a load that is uneven. */
+        CONNECTED,
+        HISTORY_IS_IN
+    }
 }

@@ -95,6 +95,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final HeartbeatBuilder reports;
+    private final LongWaitLog longWaits;
     private final Parts parts = new Parts();
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
@@ -156,8 +157,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
-        inputs.followGrowthOf(
-                stage -> inputs.layout().canFollowGrowth(job, job.stages().get(stage)), link::reportSoon);
+        inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         BroadcastCopies broadcasts = BroadcastCopies.of(job, ports, this::wake);
         Stages stages = new Stages(
                 job,
@@ -209,6 +209,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
                 workshop, ranges.values(), snapshots, cuts, idleness, guard, scrubber, worker, parts::problems);
+        this.longWaits = new LongWaitLog(workshop, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
@@ -378,7 +379,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         if (facilities.features().has(Feature.ZSTD)) {
             ports.log().allowZstd();
         }
-        facilities.exchange().compressState(facilities.features().has(Feature.COMPRESSED_STATE));
+        facilities
+                .exchange()
+                .compressState(Optional.of(ports.tasks())
+                        .filter(_ -> facilities.features().has(Feature.COMPRESSED_STATE)));
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());
@@ -493,7 +497,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private void tick() {
         parts.tick();
         Duration interval = facilities.settings().tickInterval();
-        long dueNanos = ports.loop().nanos() + interval.toNanos();
+        long nowNanos = ports.loop().nanos();
+        longWaits.tick(nowNanos);
+        long dueNanos = nowNanos + interval.toNanos();
         ports.loop().schedule(interval, () -> {
             workshop.pulse().waited(LatencyLog.Stage.LOOP, ports.loop().nanos() - dueNanos);
             tick();

@@ -8,6 +8,9 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
@@ -56,6 +59,9 @@ abstract class StagedFleet {
     /** Every other key gets an event in each round. */
     long roundNanos = 100 * MILLIS;
 
+    /** By partition, where each key is to get some other number than one. */
+    final Map<Integer, Integer> eventsPerRound = new HashMap<>();
+
     /** How long each event keeps its worker busy. */
     long eventNanos;
 
@@ -72,8 +78,12 @@ abstract class StagedFleet {
     }
 
     void startUnderLoad(int workers, int spares) {
+        startUnderLoad(workers, spares, scenario.keys());
+    }
+
+    void startUnderLoad(int workers, int spares, int keys) {
         Trace.silence();
-        IntStream.range(0, scenario.keys()).forEach(key -> unansweredNanos.put("k" + key, new ArrayDeque<>()));
+        IntStream.range(0, keys).forEach(key -> unansweredNanos.put("k" + key, new ArrayDeque<>()));
         cluster.kafka().observe(this::onRecord);
         cluster.controllers().forEach(cluster::boot);
         cluster.ensureWorkers(workers + spares);
@@ -89,6 +99,17 @@ abstract class StagedFleet {
 
     void order(Command command) {
         operator.client().command(command, _ -> {});
+    }
+
+    /** Returns the new owner as soon as the plan is made. */
+    Machine growByOne() {
+        List<Machine> before = activeWorkers();
+        order(new Command.Rescale(before.size() + 1));
+        world.timeline().runUntil(() -> activeWorkers().size() > before.size(), 5 * SECONDS);
+        return activeWorkers().stream()
+                .filter(machine -> !before.contains(machine))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** One key gets more events, and dearer ones, than any worker can process. Returns what ends that. */
@@ -151,6 +172,11 @@ abstract class StagedFleet {
                 .orElseThrow();
     }
 
+    /** Of workers that were found slow. */
+    long fences() {
+        return world.coverage().count(CoverageMark.SLOW_WORKER_FENCED);
+    }
+
     List<Machine> activeWorkers() {
         return workersWhere(worker -> worker.role() == JobStatus.Role.ACTIVE);
     }
@@ -158,6 +184,22 @@ abstract class StagedFleet {
     Machine ownerOf(String key) {
         return workersWhere(worker -> worker.ranges().stream().anyMatch(range -> scenario.isIn(range.range(), key)))
                 .getFirst();
+    }
+
+    Map<Range, String> owners() {
+        return StagedJob.ownersIn(status());
+    }
+
+    /** How much has another owner now, in partitions, by the worker that had it. */
+    Map<String, Double> partitionsMovedSince(Map<Range, String> earlier) {
+        Map<String, Double> moved = new TreeMap<>();
+        owners().forEach((range, owner) -> earlier.forEach((was, formerOwner) -> {
+            if (was.overlaps(range) && !formerOwner.equals(owner)) {
+                double width = was.slice().intersect(range.slice()).width();
+                moved.merge(formerOwner, width / Keys.HASH_LIMIT, Double::sum);
+            }
+        }));
+        return moved;
     }
 
     Machine leader() {
@@ -199,13 +241,19 @@ abstract class StagedFleet {
         if (sending) {
             unansweredNanos.keySet().stream()
                     .filter(key -> !quietKeys.contains(key))
-                    .forEach(key -> send(key, key.equals(HOT_KEY) ? 1 + hotEventsPerRound : 1));
+                    .forEach(key -> send(
+                            key,
+                            eventsPerRound.getOrDefault(scenario.partitionOf(key), 1)
+                                    + (key.equals(HOT_KEY) ? hotEventsPerRound : 0)));
             world.timeline().after(roundNanos, this::sendRounds);
         }
     }
 
     /** The records are stamped a day ago, as in a backfill, so nothing can go by their timestamps. */
     private void send(String key, int events) {
+        if (events == 0) {
+            return;
+        }
         Objects.requireNonNull(unansweredNanos.get(key))
                 .addAll(Collections.nCopies(events, world.timeline().now()));
         Entry record = new Entry(Codecs.STRING.encode(key), new byte[0], List.of());

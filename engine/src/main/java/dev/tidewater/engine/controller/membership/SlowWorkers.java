@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Checkup;
+import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
@@ -16,16 +17,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Takes the ranges from a worker whose machine is slow, and keeps it on {@link Probation}. The worker is fenced, since a drain would go
- * through the slow machine. Late events alone never lead to that: its checkups must show a cause which its peers do not share.
- * See journal/decisions/slow-workers.md.
+ * through the slow machine. Late events alone never lead to that: its checkups must show a cause which its peers do not share,
+ * and the harm must exceed the {@link FailoverCost}, at the price that the {@link ReplacementBudget} asks. One that only
+ * {@link SlowProcessors} finds still works, and so is left by an ordinary move. See journal/decisions/slow-workers.md.
  */
 final class SlowWorkers {
     private static final Logger LOG = LoggerFactory.getLogger(SlowWorkers.class);
@@ -36,10 +40,10 @@ final class SlowWorkers {
     /** For what is not urgent: naming a cause, and passing over a spare. */
     private static final int STRIKES_THAT_LAST = 8;
 
-    private static final long RANGES_REMEMBERED_NANOS = Duration.ofMinutes(10).toNanos();
+    /** A move makes a sound machine look slow, and a failover would throw away what has been copied. */
+    private static final int PRICE_IN_A_MOVE = 32;
 
-    /** Ranges that were taken from a slow worker. */
-    private record Taken(String from, List<Range> ranges, Ailment.Part part, long nanos) {}
+    private static final long BETWEEN_LOOKS_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final LeaderContext context;
     private final ControlState state;
@@ -48,8 +52,10 @@ final class SlowWorkers {
     private final BiConsumer<Member, String> fence;
     private final SlowBrokers brokers;
     private final PeerComparison comparison;
+    private final SlowProcessors processors = new SlowProcessors();
     private final Probation probation;
-    private final List<Taken> taken = new ArrayList<>();
+    private final ReplacementBudget budget;
+    private long nextLookNanos = Long.MIN_VALUE;
 
     /** @param storeIsSound whether the store could give a new owner all its state */
     SlowWorkers(
@@ -65,15 +71,34 @@ final class SlowWorkers {
         this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true));
         this.comparison = new PeerComparison(brokers);
         this.probation = new Probation(context.failureTimeoutNanos());
+        this.budget = new ReplacementBudget(2 * context.failureTimeoutNanos());
     }
 
     void start() {
         brokers.start();
     }
 
+    void tick(long nowNanos) {
+        budget.tick(this::isWell, nowNanos);
+        if (nowNanos >= nextLookNanos) {
+            nextLookNanos = nowNanos + BETWEEN_LOOKS_NANOS;
+            processors.look(
+                    state.members().stream()
+                            .flatMap(member -> workOf(member).stream())
+                            .toList(),
+                    lateMillis());
+        }
+    }
+
     void onReport(Member member, Report report) {
         report.checkup().ifPresent(checkup -> onCheckup(member, report, checkup));
-        roster.of(member.term()).onProbation = probation.of(member.id()).isPresent();
+        HeartbeatTracker.Presence presence = roster.of(member.term());
+        if (presence.beingReplaced) {
+            followReplacement(member);
+        } else if (member.role() == Role.ACTIVE && roster.isAlive(member.term())) {
+            processors.ailmentOf(member.term()).ifPresent(ailment -> replaceIfItWouldGain(member, ailment));
+        }
+        presence.onProbation = probation.of(member.id()).isPresent();
     }
 
     List<Problem> problems() {
@@ -86,10 +111,12 @@ final class SlowWorkers {
                         id,
                         id + " is given no ranges until it has been well for a while. It was found slow: "
                                 + served.get().words()));
-            } else if (member.role() == Role.ACTIVE && roster.of(member.term()).strikes == STRIKES_THAT_LAST) {
+            } else if (member.role() == Role.ACTIVE) {
                 checkupOf(member)
                         .filter(this::isWorthNaming)
-                        .flatMap(checkup -> comparison.ailmentOf(checkup, isMoving(member), List.of()))
+                        .flatMap(checkup -> roster.of(member.term()).strikes == STRIKES_THAT_LAST
+                                ? comparison.ailmentOf(checkup, isMoving(member), List.of())
+                                : processors.ailmentOf(member.term()))
                         .ifPresent(ailment -> problems.add(WorkerProblem.WORKER_SLOW.of(
                                 id, id + " is slow, since " + ailment.words() + "; mend or replace its machine")));
             }
@@ -103,6 +130,16 @@ final class SlowWorkers {
                 checkup.findsAnythingSlow() && !report.throttled() && PeerComparison.fails(checkup, isMoving(member));
         presence.checkup = Optional.of(checkup).filter(_ -> !report.throttled());
         presence.strikes = Math.clamp(presence.strikes + (fails ? 1L : -1L), 0, STRIKES_THAT_LAST);
+        if (fails) {
+            presence.harm += harmIn(member, checkup);
+        } else if (presence.strikes == 0) {
+            presence.harm = 0;
+        }
+        if (presence.strikes > 1
+                && !presence.onProbation
+                && !checkup.slowBrokers().isEmpty()) {
+            brokers.onComplaint(member, checkup);
+        }
         // Asked from the first strike on, since the answer takes a request to the store.
         boolean canFailOver = fails
                 && storeIsSound.getAsBoolean()
@@ -112,16 +149,20 @@ final class SlowWorkers {
                 ? comparison.ailmentOf(checkup, isMoving(member), peersOf(member))
                 : Optional.empty();
         probation.onCheckup(member.id(), ailment.isEmpty(), context.nanos());
-        if (ailment.isEmpty() || presence.onProbation) {
+        if (ailment.isEmpty()) {
             return;
         }
-        if (member.role() == Role.SPARE && presence.strikes == STRIKES_THAT_LAST && report.stance() == Readiness.WARM) {
+        if (presence.onProbation) {
+            budget.onStillSlow(member.id(), context.nanos());
+        } else if (member.role() == Role.SPARE
+                && presence.strikes == STRIKES_THAT_LAST
+                && report.stance() == Readiness.WARM) {
             LOG.warn(
                     "{} is given no ranges, since {}: {}",
                     member.id(),
                     ailment.get().words(),
                     checkup);
-            probation.begin(member.id(), ailment.get(), context.nanos());
+            probation.begin(member.id(), ailment.get(), costOf(member), context.nanos());
         } else if (member.role() == Role.ACTIVE && canFailOver && wouldGain(member, checkup, ailment.get())) {
             leave(member, checkup, ailment.get());
         }
@@ -130,46 +171,95 @@ final class SlowWorkers {
     private boolean hasRoom() {
         long percent = context.settings().slowWorkersPercent();
         return percent > 0
-                && probation.count(context.nanos())
+                && Stream.concat(probation.serving(context.nanos()), budget.open())
+                                .distinct()
+                                .count()
                         < Math.max(1, state.members().size() * percent / 100);
     }
 
     private boolean wouldGain(Member member, Checkup checkup, Ailment ailment) {
-        long lateMillis = context.settings().failureTimeout().toMillis() / 4
+        return checkup.waitMillis() >= lateMillis()
+                && roster.of(member.term()).harm >= budget.price() * (isMoving(member) ? PRICE_IN_A_MOVE : 1)
+                && hasRelief(
+                        member,
+                        checkup.waitMillis()
+                                > context.settings().latencyObjective().toMillis())
+                && isItsOwnTrouble(member, ailment);
+    }
+
+    private boolean isItsOwnTrouble(Member member, Ailment ailment) {
+        return PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis()
+                && !budget.cameWithItsRanges(member.id(), rangesOf(member), ailment.part());
+    }
+
+    private double harmIn(Member member, Checkup checkup) {
+        return costOf(member)
+                .harmOf(
+                        TimeUnit.MILLISECONDS.toNanos(checkup.waitMillis() - lateMillis()),
+                        context.settings().heartbeatInterval().toNanos());
+    }
+
+    private FailoverCost costOf(Member member) {
+        return FailoverCost.of(roster.reportOf(member.term()), context.settings());
+    }
+
+    private long lateMillis() {
+        return context.settings().failureTimeout().toMillis() / 4
                 + context.settings().commitInterval().toMillis();
-        return checkup.waitMillis() >= lateMillis
-                && PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis
-                && hasRelief(member, checkup)
-                && !cameWithItsRanges(member, ailment);
+    }
+
+    private boolean isWell(Range range) {
+        return state.overlapping(range)
+                .filter(EpochState::isCurrent)
+                .allMatch(epoch -> roster.hasLanded(epoch)
+                        && state.findMember(epoch.owner())
+                                .flatMap(this::checkupOf)
+                                .filter(checkup -> checkup.waitMillis() < lateMillis())
+                                .isPresent());
     }
 
     /** Workers that have their own load take on more only once the objective is missed. */
-    private boolean hasRelief(Member slow, Checkup checkup) {
-        boolean isDire =
-                checkup.waitMillis() > context.settings().latencyObjective().toMillis();
+    private boolean hasRelief(Member slow, boolean isDire) {
         return state.members().stream()
                 .filter(other -> other.role() == Role.SPARE || (isDire && other.role() == Role.ACTIVE))
                 .filter(other -> !other.term().equals(slow.term()))
                 .anyMatch(other -> roster.canTakeRanges(other) && roster.of(other.term()).strikes < STRIKES_TO_ACT);
     }
 
-    /** If the same ranges make one machine after another slow, the machines are not at fault. */
-    private boolean cameWithItsRanges(Member member, Ailment ailment) {
-        taken.removeIf(earlier -> context.nanos() - earlier.nanos() > RANGES_REMEMBERED_NANOS);
-        List<Range> own = rangesOf(member);
-        return taken.stream()
-                .filter(earlier ->
-                        earlier.part() == ailment.part() && !earlier.from().equals(member.id()))
-                .flatMap(earlier -> earlier.ranges().stream())
-                .anyMatch(range -> own.stream().anyMatch(range::overlaps));
-    }
-
     private void leave(Member member, Checkup checkup, Ailment ailment) {
         LOG.warn("{} is slower than its peers: {}", member.id(), checkup);
         context.ports().witness().saw(CoverageMark.SLOW_WORKER_FENCED);
-        taken.add(new Taken(member.id(), rangesOf(member), ailment.part(), context.nanos()));
-        probation.begin(member.id(), ailment, context.nanos());
+        takeOut(member, ailment);
         fence.accept(member, "its events are late, and " + ailment.words());
+    }
+
+    private void replaceIfItWouldGain(Member member, Ailment ailment) {
+        if (hasRoom()
+                && hasRelief(member, false)
+                && isItsOwnTrouble(member, ailment)
+                && storeIsSound.getAsBoolean()
+                && !roster.hasStoreBacklog(member.term())) {
+            LOG.warn(
+                    "{} is slower than its peers, and hands its ranges to a spare, since {}",
+                    member.id(),
+                    ailment.words());
+            takeOut(member, ailment);
+            roster.of(member.term()).beingReplaced = true;
+        }
+    }
+
+    private void followReplacement(Member member) {
+        if (state.isDismissed(member)) {
+            fence.accept(member, "it is slow, and its ranges have moved");
+        } else if (member.role() == Role.ACTIVE && !hasRelief(member, false)) {
+            roster.of(member.term()).beingReplaced = false;
+            probation.end(member.id());
+        }
+    }
+
+    private void takeOut(Member member, Ailment ailment) {
+        budget.add(member.id(), rangesOf(member), ailment.part(), context.nanos());
+        probation.begin(member.id(), ailment, costOf(member), context.nanos());
     }
 
     /** A cause is named well before the objective is missed, but not while nobody would notice it. */
@@ -179,6 +269,25 @@ final class SlowWorkers {
 
     private boolean isMoving(Member member) {
         return state.tenuresOf(member.term()).anyMatch(epoch -> !epoch.isCurrent() || !roster.hasLanded(epoch));
+    }
+
+    /** While state arrives, calls cost more than they will. */
+    private Optional<SlowProcessors.Worker> workOf(Member member) {
+        List<EpochState> epochs =
+                state.tenuresOf(member.term()).filter(EpochState::isCurrent).toList();
+        if (epochs.isEmpty()
+                || state.isOfFormerGraph(member.term())
+                || !epochs.stream().allMatch(roster::hasLanded)) {
+            return Optional.empty();
+        }
+        List<SlowProcessors.Share> shares = new ArrayList<>();
+        for (Demand demand : roster.reportOf(member.term()).map(Report::demands).orElse(List.of())) {
+            state.findTenure(demand.epoch())
+                    .map(epoch -> epoch.range().partition())
+                    .ifPresent(id -> shares.add(
+                            new SlowProcessors.Share(state.layout().ids().stageOf(id), id, demand)));
+        }
+        return checkupOf(member).map(checkup -> new SlowProcessors.Worker(member.term(), checkup, shares));
     }
 
     private List<Range> rangesOf(Member member) {
