@@ -17,7 +17,11 @@ import java.util.stream.Stream;
 final class JsonFlatRecords {
     /** None of these can add a name or choose how a value is written. */
     private static final Set<Class<?>> HARMLESS_ANNOTATIONS = Set.of(
-            JsonProperty.class, JsonPropertyOrder.class, JsonInclude.class, JsonIgnore.class, JsonIgnoreProperties.class);
+            JsonProperty.class,
+            JsonPropertyOrder.class,
+            JsonInclude.class,
+            JsonIgnore.class,
+            JsonIgnoreProperties.class);
 
     private JsonFlatRecords() {}
 
@@ -48,7 +52,8 @@ final class JsonFlatRecords {
     }
 
     private static boolean hasOnlyHarmlessAnnotations(Class<?> type) {
-        return Stream.<AnnotatedElement[]>of(new AnnotatedElement[] {type}, type.getDeclaredFields(), type.getDeclaredMethods())
+        return Stream.<AnnotatedElement[]>of(
+                                new AnnotatedElement[] {type}, type.getDeclaredFields(), type.getDeclaredMethods())
                         .flatMap(Stream::of)
                         .flatMap(element -> Stream.of(element.getAnnotations()))
                         .allMatch(annotation -> HARMLESS_ANNOTATIONS.contains(annotation.annotationType()))

@@ -36,7 +36,8 @@ class JsonFlatRecordsTest {
     void aRecordOfNumbersAndTextNeedsNoSecondReading() {
         byte[] json = JsonCodec.of(Usage.class).encodeOutput(new Usage(7, 230, "ab"));
 
-        assertThat(JsonFlatRecords.isFlat(Usage.class, JsonCodec.mapper().build())).isTrue();
+        assertThat(JsonFlatRecords.isFlat(Usage.class, JsonCodec.mapper().build()))
+                .isTrue();
         assertThat(JsonFlatRecords.isShortAndPlain(json)).isTrue();
     }
 

@@ -28,7 +28,8 @@ final class Columns {
     private int size;
 
     Columns(int maxBytes, int expectedBytes, long expectedRecords) {
-        this.firstRecords = Math.clamp(expectedRecords, 1, Math.max(1, Math.min(maxBytes / Records.BYTES_PER_RECORD, expectedBytes)));
+        this.firstRecords = Math.clamp(
+                expectedRecords, 1, Math.max(1, Math.min(maxBytes / Records.BYTES_PER_RECORD, expectedBytes)));
         this.maxBytes = maxBytes;
         this.expectedBytes = expectedBytes;
     }

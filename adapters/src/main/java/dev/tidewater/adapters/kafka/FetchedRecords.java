@@ -146,7 +146,10 @@ final class FetchedRecords {
     private static long claimedRecords(PartitionData share) {
         ByteBuffer bytes = bytesOf(share).slice();
         long count = 0;
-        for (long at = 0; at + DefaultRecordBatch.RECORD_BATCH_OVERHEAD <= bytes.limit() && endOfBatch(bytes, at) <= bytes.limit(); at = endOfBatch(bytes, at)) {
+        for (long at = 0;
+                at + DefaultRecordBatch.RECORD_BATCH_OVERHEAD <= bytes.limit()
+                        && endOfBatch(bytes, at) <= bytes.limit();
+                at = endOfBatch(bytes, at)) {
             count += bytes.getInt((int) at + DefaultRecordBatch.RECORDS_COUNT_OFFSET);
         }
         return count;

@@ -155,11 +155,12 @@ public record InputState(
     }
 
     public long backlogEndOf(int partition) {
-        return backlogEnds.stream()
-                .filter(end -> end.partition() == partition)
-                .mapToLong(Position::offset)
-                .findAny()
-                .orElse(0);
+        for (Position end : backlogEnds) {
+            if (end.partition() == partition) {
+                return end.offset();
+            }
+        }
+        return 0;
     }
 
     private InputState edited(Consumer<Copy> edit) {

@@ -6,11 +6,11 @@ import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Staggers a term's snapshots, and holds processing back when they cannot keep up with it. */
 final class FlushScheduler {
@@ -19,6 +19,9 @@ final class FlushScheduler {
 
     /** Flushing no more than this costs only round trips, so ranges that wait for their flushes need not take turns. */
     private static final int TINY_BYTES = 4096;
+
+    private static final Comparator<RangeState> OLDEST_CHANGE_FIRST =
+            Comparator.comparingLong(state -> state.upkeep().oldestChangeNanos());
 
     private final TermContext facilities;
     private final Collection<RangeTask> ranges;
@@ -33,27 +36,29 @@ final class FlushScheduler {
     }
 
     void startDue(long countedCommit) {
-        List<RangeState> open = ranges.stream()
-                .flatMap(range -> range.whileOpen().stream())
-                .map(RangeProcessor::state)
-                .sorted(Comparator.comparingLong(state -> state.upkeep().oldestChangeNanos()))
-                .toList();
+        List<RangeState> open = new ArrayList<>(ranges.size());
+        for (RangeTask range : ranges) {
+            range.whileOpen().map(RangeProcessor::state).ifPresent(open::add);
+        }
+        open.sort(OLDEST_CHANGE_FIRST);
         backlog.park(open);
-        recentBytes =
-                open.stream().mapToLong(state -> state.lineage().recentBytes()).sum();
+        recentBytes = 0;
+        for (RangeState state : open) {
+            recentBytes += state.lineage().recentBytes();
+        }
         if (recentBytes > facilities.settings().snapshotJournalBytes()) {
             backlog.spillOne(open, countedCommit);
         }
-        int mostLayers = open.stream()
-                .flatMap(state -> Stream.of(ColumnFamily.values()).map(state.lineage()::depth))
-                .mapToInt(Integer::intValue)
-                .max()
-                .orElse(0);
+        int mostLayers = 0;
+        int running = 0;
+        for (RangeState state : open) {
+            running += state.upkeep().runningSnapshots();
+            for (ColumnFamily family : ColumnFamily.values()) {
+                mostLayers = Math.max(mostLayers, state.lineage().depth(family));
+            }
+        }
         boolean urgent = pressure() > 1.5 || facilities.memory().isCrowdedByWrites();
         facilities.shelf().uploadPace().tick(mostLayers, urgent);
-        int running = open.stream()
-                .mapToInt(state -> state.upkeep().runningSnapshots())
-                .sum();
         int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? Integer.MAX_VALUE : MOST_AT_ONCE;
         for (RangeState state : open) {
             if (running < mostAtOnce && state.upkeep().flushParked(facilities.replay()::read, urgent)) {

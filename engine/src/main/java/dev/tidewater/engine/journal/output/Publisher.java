@@ -267,10 +267,13 @@ public final class Publisher {
 
     /** For a commit of the term itself. */
     public List<Partition> silentOutputs() {
-        return publishers()
-                .filter(PartitionPublisher::isSilent)
-                .map(PartitionPublisher::partition)
-                .toList();
+        List<Partition> silent = new ArrayList<>();
+        for (PartitionQueue queue : queues.values()) {
+            if (queue.publisher().isSilent()) {
+                silent.add(queue.publisher().partition());
+            }
+        }
+        return silent;
     }
 
     /** Says, after the last commit has been added or expected, that no batch of an earlier publisher can still reach a partition. */

@@ -3,7 +3,6 @@ package dev.tidewater.engine.storage.checkpoint;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * How far a partition had been read within one leader epoch. Two logs that both have this epoch up to this offset are the

@@ -61,7 +61,8 @@ public record SourcePosition(
         return at(offset, watermark, leads)
                 .loadingUntil(
                         parts.stream().mapToLong(SourcePosition::loadEnd).max().orElseThrow())
-                .withReadEnds(parts.stream().flatMap(part -> part.readEnds.stream()).toList())
+                .withReadEnds(
+                        parts.stream().flatMap(part -> part.readEnds.stream()).toList())
                 .stoppingBefore(parts.stream().flatMap(part -> part.futureRecords.stream()))
                 .withUnreadSince(parts.stream()
                         .mapToLong(SourcePosition::unreadSinceMillis)

@@ -24,7 +24,9 @@ public final class SavedPositions {
             partitions.add(byHash);
             readEnds.add(LeaderEpochEnd.from(
                     0,
-                    savepoint.partsOf(stage, partition).stream().flatMap(part -> part.source().readEnds().stream()).toList()));
+                    savepoint.partsOf(stage, partition).stream()
+                            .flatMap(part -> part.source().readEnds().stream())
+                            .toList()));
         }
     }
 

@@ -17,7 +17,11 @@ public final class SstViews {
     }
 
     public static long bytes(List<SstView> layers) {
-        return layers.stream().mapToLong(SstView::bytes).sum();
+        long bytes = 0;
+        for (SstView layer : layers) {
+            bytes += layer.bytes();
+        }
+        return bytes;
     }
 
     /** The narrowest slice that covers one or more layers. */

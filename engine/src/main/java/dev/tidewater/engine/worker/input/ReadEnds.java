@@ -1,11 +1,10 @@
 package dev.tidewater.engine.worker.input;
 
-import java.util.ArrayList;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * What a range and its predecessors have seen of their partition, which every further read must agree with. The broker
@@ -59,7 +58,8 @@ record ReadEnds(List<LeaderEpochEnd> ends) {
             }
         }
         if (records.leaderEpoch() != Records.NO_EPOCH) {
-            kept.add(new LeaderEpochEnd(next, records.leaderEpoch(), records.seal().lastBatch()));
+            kept.add(new LeaderEpochEnd(
+                    next, records.leaderEpoch(), records.seal().lastBatch()));
         }
         return new ReadEnds(LeaderEpochEnd.from(next, kept));
     }

@@ -89,14 +89,15 @@ final class SstCopy {
     }
 
     void resume() {
-        lastBytesLeft = bytesLeft();
+        boolean isAnyMissing = lineage.layers().stream().anyMatch(this::isMissing);
+        lastBytesLeft = isAnyMissing ? bytesLeft() : 0;
         allAwaited &= lastBytesLeft > 0;
         if (current.isEmpty()) {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
         }
         List.copyOf(current).forEach(copy -> copy.route.takeBackOverdue(isAwaited()));
-        while (!stopped && (hasAskedForAll() || isAboutToHaveWorkingSet())) {
+        while (isAnyMissing && !stopped && (hasAskedForAll() || isAboutToHaveWorkingSet())) {
             Optional<SstView> next = missing()
                     .filter(layer ->
                             !facilities.shelf().isBeingDeleted(layer.run().name()))
