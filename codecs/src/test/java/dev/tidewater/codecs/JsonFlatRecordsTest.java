@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.math.BigInteger;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,6 @@ class JsonFlatRecordsTest {
     record Raw(@JsonRawValue String json) {}
 
     record Huge(BigInteger number) {}
-
-    record HalfPair(@JsonProperty("\ud800") int value) {}
 
     record Open(String name) {
         @JsonAnyGetter
@@ -45,7 +44,7 @@ class JsonFlatRecordsTest {
     void recordsThatOnlyLookFlatAreStillRefusedWhenNobodyCouldReadThem() {
         assertRefused(Raw.class, new Raw("{"));
         assertRefused(Huge.class, new Huge(BigInteger.TEN.pow(2000)));
-        assertRefused(HalfPair.class, new HalfPair(1));
+        assertRefused(Usage.class, new Usage(7, 230, "x".repeat(StreamReadConstraints.DEFAULT_MAX_STRING_LEN + 1)));
         assertRefused(Open.class, new Open("name"));
         assertRefused(Clash.class, new Clash("x"));
     }
