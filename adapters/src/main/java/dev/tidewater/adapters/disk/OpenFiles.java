@@ -37,8 +37,11 @@ public final class OpenFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OpenFiles.class);
     private static final int MAX_OPEN = 2048;
 
-    /** The JDK copies through a direct buffer of each call's size, and keeps it for the life of the thread. */
-    private static final int BYTES_PER_CALL = 64 << 10;
+    /**
+     * The JDK copies through a direct buffer of each call's size, and keeps it for the life of the thread. But Linux takes a second call
+     * for a sequential reader, and reads far ahead, so a key's whole history should fit in one.
+     */
+private static final int BYTES_PER_CALL = 256 << 10;
 
     private interface Operation {
         void applyTo(FileChannel file) throws IOException;
