@@ -87,7 +87,23 @@ class BurstsTest extends StagedMaps {
                 .isLessThan(2_000);
     }
 
-    private void sendBursts(int keys, int entries) {
+    @Test
+void theUsualPagesOfAColdKeyShareOneRoundTrip() {
+startWithColdMaps(60, 3_000);
+moveToAnotherWorker();
+for (int sample = 0; sample < 2; sample++) {
+send(sample, 500, 1);
+assertThat(millisUntilAnswered()).isPositive();
+}
+assertThat(pageSenders).hasSize(4);
+
+send(2, 500, 1);
+millisUntilAnswered();
+
+assertThat(pageSenders).hasSize(5);
+}
+
+private void sendBursts(int keys, int entries) {
         for (int key = 0; key < keys; key++) {
             for (long event = 0; event < BURST; event++) {
                 send(key, event * 7 % BURST * (entries / BURST) + event, 1);

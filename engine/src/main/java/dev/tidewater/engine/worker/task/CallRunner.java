@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import java.util.List;
 import dev.tidewater.api.FencingToken;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
@@ -122,21 +123,18 @@ final class CallRunner {
         onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
     }
 
-    /** Returns whether a call that has not been started now waits for a page that it is likely to need. */
+    /** Returns whether a call that has not been started now waits for the pages that it is likely to need. */
     private boolean loadsBeforeStart(PendingCall pending) {
         if (pending.coldStart == null && pending.key.cached.isCold()) {
             pending.coldStart = (pending.work instanceof OfEvent ? missesOfEvents : missesOfTimers).newCall();
         }
-        PageQuery query = pending.coldStart == null ? null : pending.coldStart.nextLoad(cache, pending.key.cached);
-        if (query == null) {
-            return false;
-        }
-        witness.saw(CoverageMark.LOADED_BEFORE_CALL);
-        workshop.facilities().tally().misses++;
+        List<PageQuery> queries = pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(cache, pending.key.cached);
+if (queries.isEmpty()) { return false; }
+queries.forEach(_ -> witness.saw(CoverageMark.LOADED_BEFORE_CALL)); workshop.facilities().tally().misses += queries.size();
         pending.version = pending.key.version;
-        pending.outcome = new Outcome.Missed(query);
+        pending.outcome = new Outcome.Missed(queries.getFirst());
         pending.phase = Phase.WAITING;
-        cache.load(pending.key.cached, query, () -> {
+        cache.loadTogether(pending.key.cached, queries, () -> {
             if (isStillWaiting(pending, 0)) {
                 pending.phase = Phase.WOKEN;
                 onWoken.accept(pending);
@@ -163,7 +161,10 @@ final class CallRunner {
     private static Outcome start(PendingCall pending, JobCall<?, ?> call, boolean hot) {
         pending.attempts++;
         pending.version = pending.key.version;
-        call.pinWhatItReads();
+        // Pinning opens a flat key, which costs more than most calls do. A first attempt is seldom repeated.
+if ( pending.attempts > 1 || pending.peeks || pending.rehearses || pending.coldStart != null) {
+call.pinWhatItReads();
+}
         return switch (pending.work) {
             case OfEvent event ->
                 call.run(

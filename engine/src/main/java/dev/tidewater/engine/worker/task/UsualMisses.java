@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Foresees where a call will miss on a key of which memory has nothing. After a move or a failover, and when a window closes, nearly
  * all such calls miss at the same names. Loading those before the call starts spares it from parking, which costs as much as several events.
+ * They are loaded together, so that they share a round trip and any block that they have in common.
  *
  * <p>Some calls are started at once as samples. What the last two samples had in common is what the others are given.
  */
 final class UsualMisses {
     private static final int CALLS_PER_SAMPLE = 32;
-    private static final int MAX_MISSES = 3;
+    private static final int MAX_MISSES = 6;
 
     /** What is loaded ahead goes through the cache, and is charged to no call. */
     private static final int MAX_LOAD_BYTES = 4 << 10;
@@ -33,13 +34,8 @@ final class UsualMisses {
     }
 
     private void onSample(List<PageQuery> misses) {
-        int common = 0;
-        while (common < Math.min(misses.size(), lastSample.size())
-                && areAlike(misses.get(common), lastSample.get(common))) {
-            common++;
-        }
-        usual = misses.subList(0, common);
-        lastSample = misses;
+        usual = misses.stream().filter(miss -> lastSample.stream().anyMatch(last -> areAlike(miss, last))).toList();
+lastSample = misses;
     }
 
     private static boolean areAlike(PageQuery one, PageQuery other) {
@@ -58,19 +54,19 @@ final class UsualMisses {
             this.foreseen = foreseen;
         }
 
-        /** The next load to make before the call starts, if any. None is made twice, so the call starts however small the cache is. */
-        @Nullable
-        PageQuery nextLoad(RangeCache cache, CachedKey key) {
-            while (next < foreseen.size()) {
-                PageQuery query = foreseen.get(next++).withKey(key.bytes());
-                if (!cache.knows(key, LoadedPages.NONE, query)) {
-                    return query;
-                }
-            }
-            return null;
-        }
+        /** The loads to make before the call starts. None is made twice, so the call starts however small the cache is. */
+List<PageQuery> takeLoads(RangeCache cache, CachedKey key) {
+List<PageQuery> loads = new ArrayList<>(foreseen.size() - next);
+while (next < foreseen.size() ) {
+PageQuery query = foreseen.get(next++).withKey(key.bytes());
+if (!cache.knows(key, LoadedPages.NONE, query)) {
+loads.add(query);
+}
+}
+return loads;
+}
 
-        void onMissAnswered(PageQuery query, LoadedPages pages) {
+void onMissAnswered(PageQuery query, LoadedPages pages) {
             if (missed.size() < MAX_MISSES && pages.bytes() <= MAX_LOAD_BYTES) {
                 missed.add(query);
             }
