@@ -79,7 +79,8 @@ public final class RangeProcessor {
     private final RangeKeys keys;
     private final PlacementWatch placement;
     private final CallWindow window;
-    private final LoadMeter load;
+    private final RunAheadPause pause;
+private final LoadMeter load;
     private final Blockage blockage;
     private final PartitionParts parts;
     private final OutputSchemas outputSchemas;
@@ -139,7 +140,8 @@ public final class RangeProcessor {
         this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
         this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
-        this.counted = start;
+        this.pause = new RunAheadPause(tally);
+this.counted = start;
         this.parts = new PartitionParts(workshop);
         this.outputSchemas = new OutputSchemas(call.stage());
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -177,6 +179,7 @@ public final class RangeProcessor {
         }
         long eventsBefore = tally.events;
         load.beginTurn();
+pause.beginTurn();
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
             window.forgetLastEvent();
@@ -191,7 +194,8 @@ public final class RangeProcessor {
                 || unsealedFutureRecord().isPresent()) {
             workshop.committer().commitSoon();
         }
-        more |= window.runAhead(deadlineNanos);
+        more |=  pause.lasts(window.missNanosAt(deadlineNanos)) || window.runAhead(deadlineNanos);
+pause.endTurn();
         stageMeter.onTurn(tally.events - eventsBefore, load.endTurn());
         return more;
     }
