@@ -106,12 +106,7 @@ final class CallWindow {
         return head != null && head.phase == Phase.WAITING ? (Outcome.Waits) head.outcome : null;
     }
 
-    /** How long the head will have waited for a page by then. It is the most if the head waits for none. */
-long missNanosAt(long nanos) {
-return awaited() instanceof Outcome.Missed ? nanos - headWaitsSinceNanos : Long.MAX_VALUE;
-}
-
-/** The head, if it has been going from one wait to the next for longer than a call should take. */
+    /** The head, if it has been going from one wait to the next for longer than a call should take. */
     Optional<LoopingCall> looping() {
         if (head == null
                 || head.call == null

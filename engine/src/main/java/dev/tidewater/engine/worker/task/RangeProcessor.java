@@ -79,8 +79,7 @@ public final class RangeProcessor {
     private final RangeKeys keys;
     private final PlacementWatch placement;
     private final CallWindow window;
-    private final RunAheadPause pause;
-private final LoadMeter load;
+    private final LoadMeter load;
     private final Blockage blockage;
     private final PartitionParts parts;
     private final OutputSchemas outputSchemas;
@@ -140,8 +139,7 @@ private final LoadMeter load;
         this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
         this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
-        this.pause = new RunAheadPause(tally);
-this.counted = start;
+        this.counted = start;
         this.parts = new PartitionParts(workshop);
         this.outputSchemas = new OutputSchemas(call.stage());
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -179,7 +177,6 @@ this.counted = start;
         }
         long eventsBefore = tally.events;
         load.beginTurn();
-pause.beginTurn();
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
             window.forgetLastEvent();
@@ -194,8 +191,7 @@ pause.beginTurn();
                 || unsealedFutureRecord().isPresent()) {
             workshop.committer().commitSoon();
         }
-        more |=  pause.lasts(window.missNanosAt(deadlineNanos)) || window.runAhead(deadlineNanos);
-pause.endTurn();
+        more |= window.runAhead(deadlineNanos);
         stageMeter.onTurn(tally.events - eventsBefore, load.endTurn());
         return more;
     }
