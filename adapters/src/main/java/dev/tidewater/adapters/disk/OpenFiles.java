@@ -41,7 +41,7 @@ public final class OpenFiles implements AutoCloseable {
      * The JDK copies through a direct buffer of each call's size, and keeps it for the life of the thread. But Linux takes a second call
      * for a sequential reader, and reads far ahead, so a key's whole history should fit in one.
      */
-private static final int BYTES_PER_CALL = 256 << 10;
+    private static final int BYTES_PER_CALL = 256 << 10;
 
     private interface Operation {
         void applyTo(FileChannel file) throws IOException;

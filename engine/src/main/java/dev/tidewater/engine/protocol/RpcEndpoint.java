@@ -50,7 +50,7 @@ public final class RpcEndpoint implements Network.Listener {
      */
     private static final int FETCH_EXTENSIONS = 8;
 
-    /** A smaller piece of a file is packed in about the time that handing it to another thread would take. */
+    /** A smaller answer is packed in about the time that handing it to another thread would take. */
     private static final int LARGE_PIECE_BYTES = 32 << 10;
 
     private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
@@ -162,24 +162,29 @@ public final class RpcEndpoint implements Network.Listener {
     }
 
     private void unpack(Message packed) {
-        boolean isBackgroundWork = packed instanceof Message.Reply(long id, Response.Compressed reply)
-                && pending.get(id) instanceof Pending call
-                && isBackgroundWork(call.request(), reply);
-        perform(isBackgroundWork, () -> ifSound(() -> replies.unpack(packed)), message -> message.ifPresent(this::act));
+        Optional<Tasks.Kind> kind = packed instanceof Message.Reply(long id, Response.Compressed reply)
+                        && pending.get(id) instanceof Pending call
+                ? kindOfTask(call.request(), reply)
+                : Optional.empty();
+        perform(kind, () -> ifSound(() -> replies.unpack(packed)), message -> message.ifPresent(this::act));
     }
 
-    private static boolean isBackgroundWork(Request request, Response response) {
-        return request instanceof Request.ReadRun read
-                && !read.awaited()
-                && ReplyCodec.payloadBytesOf(response) >= LARGE_PIECE_BYTES;
+    /** Empty if the loop had better pack it. Packing a whole history takes about as long as the call that reads it. */
+    private static Optional<Tasks.Kind> kindOfTask(Request request, Response response) {
+        Optional<Tasks.Kind> kind = switch (request) {
+            case Request.ReadRun read when !read.awaited() -> Optional.of(Tasks.Kind.UPKEEP);
+            case Request.Fetch _ -> Optional.of(Tasks.Kind.RECOVERY);
+            default -> Optional.empty();
+        };
+        return kind.filter(_ -> ReplyCodec.payloadBytesOf(response) >= LARGE_PIECE_BYTES);
     }
 
-    private <T> void perform(boolean isBackgroundWork, Supplier<T> work, Consumer<T> then) {
-        if (!isBackgroundWork || compressing == null) {
+    private <T> void perform(Optional<Tasks.Kind> kind, Supplier<T> work, Consumer<T> then) {
+        if (kind.isEmpty() || compressing == null) {
             then.accept(work.get());
             return;
         }
-        compressing.submit(Tasks.Kind.UPKEEP, work::get, result -> {
+        compressing.submit(kind.get(), work::get, result -> {
             if (result instanceof Result.Ok<T>(T done)) {
                 then.accept(done);
             }
@@ -249,7 +254,7 @@ public final class RpcEndpoint implements Network.Listener {
         };
         boolean compresses = call.request() instanceof Request.OfSource && compressing != null;
         perform(
-                isBackgroundWork(call.request(), response),
+                kindOfTask(call.request(), response),
                 () -> replies.encode(call.id(), response, compresses),
                 message -> network.send(call.caller(), lane, message));
     }

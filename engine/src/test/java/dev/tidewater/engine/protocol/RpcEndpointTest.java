@@ -2,11 +2,13 @@ package dev.tidewater.engine.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -58,7 +60,26 @@ class RpcEndpointTest implements Network, Tasks {
         assertThat(received).containsExactly(PIECE);
     }
 
-    private void askForThePiece(boolean awaited) {
+    @Test
+    void largePagesArePackedAndUnpackedByTasksToo() throws IOException {
+        answerWith(new Response.Pages(List.of(new PackedKey(new byte[1], PIECE))));
+        endpoint.call(
+                address(),
+                "job",
+                new Request.Fetch(new Epoch(1), List.of()),
+                Response.Pages.class,
+                Duration.ofSeconds(1),
+                result -> ((Result.Ok<Response.Pages>) result)
+                        .value()
+                        .packedKeys()
+                        .forEach(key -> received.add(key.pages())));
+
+        assertThat(tasks.remove().run()).isEqualTo(Kind.RECOVERY);
+        assertThat(tasks.remove().run()).isEqualTo(Kind.RECOVERY);
+        assertThat(received).containsExactly(PIECE);
+    }
+
+    private void answerWith(Response response) {
         endpoint.compressState(Optional.of(this));
         endpoint.handleWith(new RpcEndpoint.Handler() {
             @Override
@@ -68,9 +89,13 @@ class RpcEndpointTest implements Network, Tasks {
 
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
-                reply.accept(new Response.Bytes(PIECE, Optional.empty(), false));
+                reply.accept(response);
             }
         });
+    }
+
+    private void askForThePiece(boolean awaited) {
+        answerWith(new Response.Bytes(PIECE, Optional.empty(), false));
         SstView file = SstView.of(new SstFile("file", PIECE.length, 1, Slice.ALL, ColumnFamily.ENTRIES));
         endpoint.call(
                 address(),

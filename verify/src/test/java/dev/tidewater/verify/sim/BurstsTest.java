@@ -3,6 +3,10 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Keys send many events at once, each for another cold page, to a range that has not landed. */
@@ -88,22 +92,27 @@ class BurstsTest extends StagedMaps {
     }
 
     @Test
-void theUsualPagesOfAColdKeyShareOneRoundTrip() {
-startWithColdMaps(60, 3_000);
-moveToAnotherWorker();
-for (int sample = 0; sample < 2; sample++) {
-send(sample, 500, 1);
-assertThat(millisUntilAnswered()).isPositive();
-}
-assertThat(pageSenders).hasSize(4);
+    void theUsualPagesOfAColdKeyShareOneRoundTrip() {
+        startWithColdMaps(60, 3_000);
+        moveToAnotherWorker();
+        IntStream.range(0, 10).forEach(sample -> send(sample, 500, 1));
+        millisUntilAnswered();
+        List<Integer> loadsByAnswer = new ArrayList<>();
+        delayMillis = answer -> {
+            if (answer instanceof Response.Pages pages) {
+                loadsByAnswer.add(pages.packedKeys().size());
+            }
+            return 0;
+        };
 
-send(2, 500, 1);
-millisUntilAnswered();
+        IntStream.range(10, 30).forEach(key -> send(key, 500, 1));
+        millisUntilAnswered();
 
-assertThat(pageSenders).hasSize(5);
-}
+        // Only the first call starts in its turn, and so finds its misses one by one.
+        assertThat(loadsByAnswer).containsExactly(1, 2 * 19, 1);
+    }
 
-private void sendBursts(int keys, int entries) {
+    private void sendBursts(int keys, int entries) {
         for (int key = 0; key < keys; key++) {
             for (long event = 0; event < BURST; event++) {
                 send(key, event * 7 % BURST * (entries / BURST) + event, 1);

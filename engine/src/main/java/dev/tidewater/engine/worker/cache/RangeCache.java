@@ -78,25 +78,26 @@ public final class RangeCache {
      * @param mustCache false if the caller can read what it is given, so that a large scan need not go through the cache
      */
     public void load(CachedKey key, PageQuery query, boolean mustCache, Consumer<LoadedPages> then) {
-joinOrStart(loadToJoin(key, query), key, query, mustCache, then);
-}
+        joinOrStart(loadToJoin(key, query), key, query, mustCache, then);
+    }
 
-/** As {@link #load}, for queries that are unlikely to answer each other. They do not wait for the first of them. */
-public void loadTogether(CachedKey key, List<PageQuery> queries, Runnable then) {
-boolean isLoading = key.loads != null;
-int[] left = {queries.size()};
-Consumer<LoadedPages> count = _ -> {
-if (--left[0] == 0) {
-then.run();
-}
-};
-for (PageQuery query : queries) {
-joinOrStart(isLoading ? loadToJoin(key, query) : null, key, query, true, count);
-}
-}
+    /** As {@link #load}, for queries that are unlikely to answer each other. They do not wait for the first of them. */
+    public void loadTogether(CachedKey key, List<PageQuery> queries, Runnable then) {
+        boolean isLoading = key.loads != null;
+        int[] left = {queries.size()};
+        Consumer<LoadedPages> count = _ -> {
+            if (--left[0] == 0) {
+                then.run();
+            }
+        };
+        for (PageQuery query : queries) {
+            joinOrStart(isLoading ? loadToJoin(key, query) : null, key, query, true, count);
+        }
+    }
 
-private void joinOrStart(@Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<LoadedPages> then) {
-PageLoad load = joined;
+    private void joinOrStart(
+            @Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<LoadedPages> then) {
+        PageLoad load = joined;
         boolean isNew = load == null;
         if (load == null) {
             // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.

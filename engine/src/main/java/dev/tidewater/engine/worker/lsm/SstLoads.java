@@ -65,9 +65,9 @@ public final class SstLoads {
     }
 
     private static boolean areNear(Load before, Load load) {
-if (load.hash() == before.hash()) {
-return true;
-}
+        if (load.hash() == before.hash()) {
+            return true;
+        }
         if (!load.layers().equals(before.layers())) {
             return false;
         }

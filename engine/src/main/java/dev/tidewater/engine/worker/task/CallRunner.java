@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import java.util.List;
 import dev.tidewater.api.FencingToken;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
@@ -21,6 +20,7 @@ import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -128,9 +128,13 @@ final class CallRunner {
         if (pending.coldStart == null && pending.key.cached.isCold()) {
             pending.coldStart = (pending.work instanceof OfEvent ? missesOfEvents : missesOfTimers).newCall();
         }
-        List<PageQuery> queries = pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(cache, pending.key.cached);
-if (queries.isEmpty()) { return false; }
-queries.forEach(_ -> witness.saw(CoverageMark.LOADED_BEFORE_CALL)); workshop.facilities().tally().misses += queries.size();
+        List<PageQuery> queries =
+                pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(cache, pending.key.cached);
+        if (queries.isEmpty()) {
+            return false;
+        }
+        queries.forEach(_ -> witness.saw(CoverageMark.LOADED_BEFORE_CALL));
+        workshop.facilities().tally().misses += queries.size();
         pending.version = pending.key.version;
         pending.outcome = new Outcome.Missed(queries.getFirst());
         pending.phase = Phase.WAITING;
@@ -162,9 +166,9 @@ queries.forEach(_ -> witness.saw(CoverageMark.LOADED_BEFORE_CALL)); workshop.fac
         pending.attempts++;
         pending.version = pending.key.version;
         // Pinning opens a flat key, which costs more than most calls do. A first attempt is seldom repeated.
-if ( pending.attempts > 1 || pending.peeks || pending.rehearses || pending.coldStart != null) {
-call.pinWhatItReads();
-}
+        if (pending.attempts > 1 || pending.peeks || pending.rehearses || pending.coldStart != null) {
+            call.pinWhatItReads();
+        }
         return switch (pending.work) {
             case OfEvent event ->
                 call.run(

@@ -7,7 +7,6 @@ import dev.tidewater.engine.worker.cache.RangeCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Foresees where a call will miss on a key of which memory has nothing. After a move or a failover, and when a window closes, nearly
@@ -34,8 +33,10 @@ final class UsualMisses {
     }
 
     private void onSample(List<PageQuery> misses) {
-        usual = misses.stream().filter(miss -> lastSample.stream().anyMatch(last -> areAlike(miss, last))).toList();
-lastSample = misses;
+        usual = misses.stream()
+                .filter(miss -> lastSample.stream().anyMatch(last -> areAlike(miss, last)))
+                .toList();
+        lastSample = misses;
     }
 
     private static boolean areAlike(PageQuery one, PageQuery other) {
@@ -55,18 +56,18 @@ lastSample = misses;
         }
 
         /** The loads to make before the call starts. None is made twice, so the call starts however small the cache is. */
-List<PageQuery> takeLoads(RangeCache cache, CachedKey key) {
-List<PageQuery> loads = new ArrayList<>(foreseen.size() - next);
-while (next < foreseen.size() ) {
-PageQuery query = foreseen.get(next++).withKey(key.bytes());
-if (!cache.knows(key, LoadedPages.NONE, query)) {
-loads.add(query);
-}
-}
-return loads;
-}
+        List<PageQuery> takeLoads(RangeCache cache, CachedKey key) {
+            List<PageQuery> loads = new ArrayList<>(foreseen.size() - next);
+            while (next < foreseen.size()) {
+                PageQuery query = foreseen.get(next++).withKey(key.bytes());
+                if (!cache.knows(key, LoadedPages.NONE, query)) {
+                    loads.add(query);
+                }
+            }
+            return loads;
+        }
 
-void onMissAnswered(PageQuery query, LoadedPages pages) {
+        void onMissAnswered(PageQuery query, LoadedPages pages) {
             if (missed.size() < MAX_MISSES && pages.bytes() <= MAX_LOAD_BYTES) {
                 missed.add(query);
             }
