@@ -12,8 +12,10 @@ import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.lsm.LocalSstFiles;
 import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.task.RangeTask;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * Puts back what the store has lost or damaged, from this worker's disk. A file that is whole is uploaded again. After a split a worker may
  * have only its own part of one, and then the range writes that part as a new run.
  *
- * <p>The files that an earlier term left on the disk stay until the controller has seen that the store lacks nothing, and the new owners have read their runs there. Nothing
- * says how old such a file is or whether it is whole, so it is trusted only as far as its checksums have been read.
+ * <p>The files that an earlier term left on the disk stay until the controller has seen that the store lacks nothing, and the new owners have read their runs there.
+ * They also stay while the worker may yet be given their ranges back. Nothing says how old such a file is or whether it is whole, so it is trusted only as far as its checksums have been read.
  */
 final class StoreRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
@@ -38,7 +40,12 @@ final class StoreRepairer {
     /** The disk counts as full once it has refused a write, or lacked room for state, before each of so many notices in a row. */
     private static final int NOTICES_UNTIL_FULL = 3;
 
+    /** A worker with no ranges keeps its old files for this many move deadlines. By then their ranges have landed elsewhere. */
+    private static final int DEADLINES_TO_GET_RANGES_BACK = 2;
+
     private final Ports ports;
+    private final Collection<RangeTask> ranges;
+    private final long hopefulUntilNanos;
     private final int blockBytes;
     private final LocalSstFiles shelf;
     private final Supplier<Restatement> restatement;
@@ -50,8 +57,16 @@ final class StoreRepairer {
     private long refusedWrites;
     private int noticesWhileFull;
 
-    StoreRepairer(TermContext facilities, List<String> leftovers, Supplier<Restatement> restatement) {
+    StoreRepairer(
+            TermContext facilities,
+            List<String> leftovers,
+            Collection<RangeTask> ranges,
+            Supplier<Restatement> restatement) {
         this.ports = facilities.ports();
+        this.ranges = ranges;
+        this.hopefulUntilNanos = ports.loop().nanos()
+                + DEADLINES_TO_GET_RANGES_BACK
+                        * facilities.settings().moveDeadline().toNanos();
         this.blockBytes = facilities.settings().blockBytes();
         this.shelf = facilities.shelf();
         this.restatement = restatement;
@@ -60,6 +75,12 @@ final class StoreRepairer {
         this.leftovers.addAll(leftovers);
         this.leftovers.forEach(shelf::hold);
         this.leftovers.forEach(shelf.files()::markUnchecked);
+    }
+
+    /** A range holds its own files once it has begun. */
+    private boolean mayGetRangesBack() {
+        return ports.loop().nanos() < hopefulUntilNanos
+                && (ranges.isEmpty() || ranges.stream().anyMatch(RangeTask::isWaiting));
     }
 
     void onLost(List<SstFile> missing, ScrubStatus scrub) {
@@ -71,7 +92,8 @@ final class StoreRepairer {
         noticesWhileFull = refused > refusedWrites || shelf.cache().leftOutBytes() > 0 ? noticesWhileFull + 1 : 0;
         refusedWrites = refused;
         // The reading can take hours, for which a disk that stays full would hold up its ranges.
-        if (lost.isEmpty() && (!scrub.unread() || noticesWhileFull >= NOTICES_UNTIL_FULL)) {
+        boolean mayBeNeeded = scrub.unread() || mayGetRangesBack();
+        if (lost.isEmpty() && (!mayBeNeeded || noticesWhileFull >= NOTICES_UNTIL_FULL)) {
             leftovers.forEach(shelf::release);
             leftovers.clear();
         }

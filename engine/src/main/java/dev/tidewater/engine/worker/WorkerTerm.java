@@ -198,7 +198,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.cuts = new SavepointHandler(workshop, ranges);
         this.partCopies = new PartCopies(facilities);
         this.waiver = new JournalWaiver(committer, ranges.values());
-        this.repairs = new StoreRepairer(facilities, leftovers, committer::restatement);
+        this.repairs = new StoreRepairer(facilities, leftovers, ranges.values(), committer::restatement);
         this.waysBack = new WaysBack(facilities, committer, ranges, () -> end(Ending.FENCED));
         this.scrubber = new Scrubber(
                 facilities,

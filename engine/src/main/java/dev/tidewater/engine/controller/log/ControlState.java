@@ -136,9 +136,7 @@ public final class ControlState {
             case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
-                lastRanges.onTermEnded(
-                        member(term).id(),
-                        tenuresOf(term).map(EpochState::range).toList());
+                lastRanges.onTermEnded(member(term).id(), tenuresOf(term));
                 remove(member(term));
                 tails.onTermEnded(term);
                 outputs.onTermEnded(term);

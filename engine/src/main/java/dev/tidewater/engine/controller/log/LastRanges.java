@@ -1,10 +1,11 @@
 package dev.tidewater.engine.controller.log;
 
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * What each worker held when its last term ended, by the worker's id. It says which part of a shared file a restarted worker's disk has.
@@ -14,20 +15,22 @@ public final class LastRanges {
     /** Ids may never come back. This is several times the largest fleet. */
     private static final int MAX_WORKERS = 4096;
 
-    /** @param order is lower for a term that ended earlier */
-    public record OfWorker(long order, List<Range> ranges) {}
+    /** A range, and the epoch in which the worker held it. */
+    public record Held(Epoch epoch, Range range) {}
 
-    private final SequencedMap<String, OfWorker> byId = new LinkedHashMap<>();
-    private long termsEnded;
+    private final SequencedMap<String, List<Held>> byId = new LinkedHashMap<>();
 
-    public Optional<OfWorker> of(String id) {
-        return Optional.ofNullable(byId.get(id));
+    public List<Held> of(String id) {
+        return byId.getOrDefault(id, List.of());
     }
 
-    /** A term that held nothing has left the disk as it was. */
-    void onTermEnded(String id, List<Range> ranges) {
+    /** A term that had begun no range has left the disk as it was. */
+    void onTermEnded(String id, Stream<EpochState> tenures) {
+        List<Held> ranges = tenures.filter(EpochState::adopted)
+                .map(tenure -> new Held(tenure.epoch(), tenure.range()))
+                .toList();
         if (!ranges.isEmpty()) {
-            byId.putLast(id, new OfWorker(termsEnded++, ranges));
+            byId.putLast(id, ranges);
         }
         if (byId.size() > MAX_WORKERS) {
             byId.pollFirstEntry();

@@ -18,6 +18,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,10 +46,19 @@ final class Candidates {
         return workers.isEmpty() ? active() : workers;
     }
 
-    /** These spares and the workers that stay, without as many of the emptiest of those as would be too many. */
-    List<Term> makingRoomFor(List<Term> spares, int room) {
+    /**
+     * These spares and the workers that stay, without as many of the emptiest of those as would be too many.
+     *
+     * @param keysKept how many keys a worker would keep once the spares had theirs
+     */
+    List<Term> makingRoomFor(List<Term> spares, int room, ToLongFunction<Term> keysKept) {
         List<List<Term>> tiers = new ArrayList<>(List.of(spares));
-        tiers.addAll(copies.emptiestLast(staying()));
+        for (List<Term> tier : copies.emptiestLast(staying())) {
+            tiers.addAll(tier.stream()
+                    .collect(Collectors.groupingBy(
+                            worker -> -keysKept.applyAsLong(worker), TreeMap::new, Collectors.toList()))
+                    .values());
+        }
         return choose(tiers, room);
     }
 

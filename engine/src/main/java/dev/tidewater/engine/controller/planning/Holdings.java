@@ -66,6 +66,13 @@ final class Holdings {
         return (long) ((double) bytesOf(tenure) * whole.intersect(slice).width() / whole.width());
     }
 
+    /** Whether it has no ranges, and files from an earlier term. */
+    boolean hasLeftovers(Term worker) {
+        return roster.reportOf(worker)
+                .filter(report -> !report.leftoverFiles().isEmpty())
+                .isPresent();
+    }
+
     /** Zero if it has not said. */
     long diskCapacityOf(Term worker) {
         return roster.reportOf(worker)

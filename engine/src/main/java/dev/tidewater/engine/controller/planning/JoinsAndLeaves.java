@@ -107,8 +107,9 @@ final class JoinsAndLeaves {
 
     private void takeBack(List<Term> returned) {
         if (!returned.isEmpty()) {
-            List<Term> workers = candidates.makingRoomFor(returned, room());
-            plans.enact(proposer.takeBack(subjectFor(returned), wantedWith(workers), workers, returned), true);
+            List<Term> workers = proposer.workersWith(returned, room());
+            plans.enact(
+                    proposer.bringIn(subjectFor(returned) + " back with state", wantedWith(workers), workers), true);
         }
     }
 
@@ -216,7 +217,10 @@ final class JoinsAndLeaves {
 
     private Proposal.Change joined(List<Term> workers) {
         String count = workers.size() + (useAllWorkers ? "" : " of " + candidates.wanted());
-        return proposer.balance(count + " workers are here", wantedWith(workers), workers);
+        String reason = count + " workers are here";
+        return candidates.hasOrphans()
+                ? proposer.balance(reason, wantedWith(workers), workers)
+                : proposer.bringIn(reason, wantedWith(workers), workers);
     }
 
     private List<Term> anyone(int most) {

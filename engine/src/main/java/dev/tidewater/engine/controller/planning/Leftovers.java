@@ -5,6 +5,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -42,7 +43,7 @@ final class Leftovers {
     /**
      * The workers that have most of the bytes of some stretch of a range, and first the one that has the most. Neighbours can each have
      * a part of the same file. So before them come the workers that held a stretch in their last term, and still have most of its files. Failing
-     * that, the one with fewer other files is likelier to have this part.
+     * that, the one with fewer other files is likelier to have this part. That is too weak a guess to take a range from a worker on which it has landed.
      */
     List<Holding.Copy> copiesOf(EpochState tenure) {
         if (holders.isEmpty()) {
@@ -56,6 +57,7 @@ final class Leftovers {
                             held.computeIfAbsent(holder, _ -> new ArrayList<>()).add(layer));
         }
         Stream<Holding.Copy> byFilesAlone = held.entrySet().stream()
+                .filter(_ -> !roster.canKeepRanges(tenure.owner()) || !roster.hasLanded(tenure))
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
                 .sorted(Comparator.comparingInt(own -> filesOf(own.getKey()).size()))
                 .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
@@ -67,21 +69,16 @@ final class Leftovers {
         return Stream.concat(ofLastOwners, byFilesAlone).distinct().toList();
     }
 
-    /** The one that failed first comes first, since the others may only just have been given its ranges. */
+    /** The one that held a stretch first comes first, since the others may only just have been given it. */
     private Stream<Holding.Copy> ofLastOwners(Range range, Set<Term> workers) {
-        Map<Long, List<Holding.Copy>> inOrder = new TreeMap<>();
+        Map<Epoch, Holding.Copy> inOrder = new TreeMap<>();
         for (Term worker : workers) {
-            state.lastRanges()
-                    .of(state.member(worker).id())
-                    .ifPresent(last -> inOrder.put(
-                            last.order(),
-                            last.ranges().stream()
-                                    .filter(its -> its.partition() == range.partition()
-                                            && its.slice().overlaps(range.slice()))
-                                    .map(its -> new Holding.Copy(its.slice().intersect(range.slice()), worker))
-                                    .toList()));
+            state.lastRanges().of(state.member(worker).id()).stream()
+                    .filter(held -> held.range().overlaps(range))
+                    .forEach(held -> inOrder.put(
+                            held.epoch(), new Holding.Copy(held.range().slice().intersect(range.slice()), worker)));
         }
-        return inOrder.values().stream().flatMap(List::stream);
+        return inOrder.values().stream();
     }
 
     private List<Integer> filesOf(Term worker) {

@@ -27,15 +27,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
 final class Proposer {
     static final String FAILOVER = "failover";
     static final String MERGE = "merge";
-    private static final String BACK_WITH_STATE = " back with state";
     private static final double MIN_SHARE_AT_HOME = 0.5;
 
     private final ControlState state;
@@ -113,23 +112,44 @@ final class Proposer {
         return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, Long.MAX_VALUE));
     }
 
-    /** Gives workers that have come back the keys on their disks, and nothing else, unless that would leave one with too little. */
-    Proposal.Change takeBack(String subject, int wanted, List<Term> workers, List<Term> returned) {
-        Set<Term> homes = returned.stream().filter(workers::contains).collect(Collectors.toSet());
-        List<Placement> layout = grained(new Interleaving(state.layout().ids())
-                .plan(holdings.current(), current -> Planner.sendHome(current, workers, homes)));
-        double enough = MIN_SHARE_AT_HOME * hashesOf(layout, _ -> true) / Math.max(wanted, workers.size());
-        if (homes.stream().anyMatch(home -> hashesOf(layout, home::equals) < enough)) {
-            return balance(subject + BACK_WITH_STATE, wanted, workers);
+    /** The workers to go on with, now that these are back. If that makes too many, those who only stood in for them are left out. */
+    List<Term> workersWith(List<Term> returned, int room) {
+        List<Term> all =
+                Stream.concat(returned.stream(), candidates.staying().stream()).toList();
+        if (all.size() <= room) {
+            return all;
         }
-        return new Proposal.Change(subject + BACK_WITH_STATE, wanted, workers, List.of(), layout);
+        Map<Term, Long> hashes = hashesByOwner(sentHome(all, Set.copyOf(returned)));
+        return candidates.makingRoomFor(returned, room, worker -> hashes.getOrDefault(worker, 0L));
     }
 
-    private static long hashesOf(List<Placement> layout, Predicate<Term> owners) {
+    /** Gives the spares among these workers the keys on their disks and nothing else, unless that would leave one with too little. */
+    Proposal.Change bringIn(String reason, int wanted, List<Term> workers) {
+        Set<Term> spares = new HashSet<>(workers);
+        candidates.active().forEach(spares::remove);
+        if (spares.stream().allMatch(holdings::hasLeftovers)) {
+            List<Placement> layout = sentHome(workers, spares);
+            Map<Term, Long> hashes = hashesByOwner(layout);
+            long all = hashes.values().stream().mapToLong(Long::longValue).sum();
+            double enough = MIN_SHARE_AT_HOME * all / Math.max(wanted, workers.size());
+            if (spares.stream().allMatch(spare -> hashes.getOrDefault(spare, 0L) >= enough)) {
+                return new Proposal.Change(reason, wanted, workers, List.of(), layout);
+            }
+        }
+        return balance(reason, wanted, workers);
+    }
+
+    private List<Placement> sentHome(List<Term> workers, Set<Term> returned) {
+        return grained(new Interleaving(state.layout().ids())
+                .plan(holdings.current(), current -> Planner.sendHome(current, workers, returned)));
+    }
+
+    private static Map<Term, Long> hashesByOwner(List<Placement> layout) {
         return layout.stream()
-                .filter(placement -> owners.test(placement.owner()))
-                .mapToLong(placement -> placement.range().slice().width())
-                .sum();
+                .collect(Collectors.groupingBy(
+                        Placement::owner,
+                        Collectors.summingLong(
+                                placement -> placement.range().slice().width())));
     }
 
     /**

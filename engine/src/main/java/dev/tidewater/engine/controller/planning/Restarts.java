@@ -6,9 +6,12 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -149,9 +152,15 @@ final class Restarts {
     private Map<Term, Long> bytesOnDisks(Stream<EpochState> tenures) {
         Leftovers leftovers = new Leftovers(state, roster);
         Map<Term, Long> bytes = new HashMap<>();
-        tenures.forEach(tenure -> leftovers.copiesOf(tenure).stream()
-                .limit(1)
-                .forEach(copy -> bytes.merge(copy.holder(), holdings.bytesOf(tenure, copy.slice()), Long::sum)));
+        tenures.forEach(tenure -> {
+            List<Slice> counted = new ArrayList<>();
+            for (Holding.Copy copy : leftovers.copiesOf(tenure)) {
+                if (counted.stream().noneMatch(copy.slice()::overlaps)) {
+                    counted.add(copy.slice());
+                    bytes.merge(copy.holder(), holdings.bytesOf(tenure, copy.slice()), Long::sum);
+                }
+            }
+        });
         return bytes;
     }
 

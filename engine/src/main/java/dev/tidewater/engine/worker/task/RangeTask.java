@@ -287,6 +287,11 @@ public final class RangeTask implements Participant {
         return phase == Phase.CLOSED ? restate() : Optional.empty();
     }
 
+    /** Whether the epochs before it have yet to close. */
+    public boolean isWaiting() {
+        return phase == Phase.WAITING;
+    }
+
     @Override
     public Epoch epoch() {
         return grant.epoch();
