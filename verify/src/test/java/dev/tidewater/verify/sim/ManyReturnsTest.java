@@ -24,9 +24,9 @@ class ManyReturnsTest extends StagedFleet {
     private static final int WORKERS = 6;
     private static final int KEYS = 3000;
 
-    /** A worker's 20 kB then count as much state, and take about a minute to copy. */
+    /** A partition's 6 kB then count as much state, and take half a minute to copy. */
     private static final Settings SMALL = Sizes.transferring(
-            200, Sizes.settings(Settings.DEFAULTS.commitBytes(), Settings.DEFAULTS.cacheBytes(), 2048));
+            200, Sizes.settings(Settings.DEFAULTS.commitBytes(), Settings.DEFAULTS.cacheBytes(), 1024));
 
     private Map<Range, String> atFirst = Map.of();
 

@@ -104,12 +104,12 @@ final class Proposer {
 
     /** For workers that join or leave. What it moves follows what those get or hold, however uneven the others are. */
     Proposal.Change balance(String reason, int wanted, List<Term> workers) {
-        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, budget.withoutEvidence()));
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, this::replacing));
     }
 
     /** For a new size, which changes every worker's share. So it also evens out the load that has lasted. */
     Proposal.Change resize(String reason, int wanted, List<Term> workers) {
-        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, Long.MAX_VALUE));
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, this::resizing));
     }
 
     /** The workers to go on with, now that these are back. If that makes too many, those who only stood in for them are left out. */
@@ -216,7 +216,7 @@ final class Proposer {
 
     /** An order for the present size moves nothing, so it is safe to repeat. */
     private List<Placement> layoutOfRescale(List<Term> workers) {
-        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers, Long.MAX_VALUE);
+        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers, this::resizing);
     }
 
     private Optional<Member> findAlive(String id) {
@@ -295,9 +295,8 @@ final class Proposer {
                 layout);
     }
 
-    /** @param evenBytes what may move only to even out the lasting load of workers that stay */
-    private List<Placement> layoutFor(List<Term> workers, long evenBytes) {
-        return foreseenFor(workers).orElseGet(() -> workers.isEmpty() ? List.of() : plan(workers, evenBytes));
+    private List<Placement> layoutFor(List<Term> workers, Function<List<Term>, List<Placement>> planner) {
+        return foreseenFor(workers).orElseGet(() -> workers.isEmpty() ? List.of() : planner.apply(workers));
     }
 
     private Optional<List<Placement>> foreseenFor(List<Term> workers) {
@@ -307,20 +306,38 @@ final class Proposer {
                 .map(Forecast::layout);
     }
 
-    /** A job that is behind is levelled by its recent load, if it has been behind for long enough to pay for that. */
-    private List<Placement> plan(List<Term> workers, long evenBytes) {
-        PartitionIds ids = state.layout().ids();
+    private List<Placement> replacing(List<Term> workers) {
         List<Holding> current = holdings.current();
-        NeededMoves needed = new NeededMoves(current, workers);
-        List<Placement> modest = needed.within(evenBytes, StageBalancer.balance(current, workers, ids));
+        List<Placement> needed = new NeededMoves(current, workers)
+                .within(
+                        budget.withoutEvidence(),
+                        StageBalancer.balance(current, workers, state.layout().ids()));
+        // Starting workers is the only way to scale such a job out.
+        boolean mayBeARescue = useAllWorkers
+                && workers.size() > candidates.wanted()
+                && !state.plan().reason().equals(FAILOVER);
+        return mayBeARescue ? levelledIfBehind(current, workers, needed) : withinDisks(current, workers, needed);
+    }
+
+    private List<Placement> resizing(List<Term> workers) {
+        List<Holding> current = holdings.current();
+        return levelledIfBehind(
+                current,
+                workers,
+                StageBalancer.balance(current, workers, state.layout().ids()));
+    }
+
+    /** A job that is behind is levelled by its recent load instead, if it has been behind for long enough to pay for that. */
+    private List<Placement> levelledIfBehind(List<Holding> current, List<Term> workers, List<Placement> plan) {
         Map<Term, Duration> evidence = holdings.evidenceOfOverload();
         if (!evidence.isEmpty()) {
-            List<Placement> level = StageBalancer.level(holdings.withRecentLoad(), workers, ids);
-            if (needed.isAffordable(level, modest, budget.ofAll(evidence))) {
+            List<Placement> level = StageBalancer.level(
+                    holdings.withRecentLoad(), workers, state.layout().ids());
+            if (new NeededMoves(current, workers).isAffordable(level, plan, budget.ofAll(evidence))) {
                 return grained(level);
             }
         }
-        return withinDisks(current, workers, modest);
+        return withinDisks(current, workers, plan);
     }
 
     private List<Placement> withinDisks(List<Holding> current, List<Term> workers, List<Placement> plan) {
