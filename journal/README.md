@@ -94,6 +94,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Finding stalls without being told](decisions/truthful-health.md), and [skipping one record](decisions/remedies.md)
 - [Moving again](decisions/moving-again.md)
 - [Plans by demand](decisions/plans-by-demand.md)
+- [What a plan may move](decisions/what-a-plan-may-move.md)
 - [Restarts with the disk intact](decisions/restarts.md)
 - [Telling a dead machine from a paused process](decisions/dead-machines.md)
 - [Leaving a slow machine](decisions/slow-workers.md)
@@ -441,6 +442,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [W251](bugs/bug-W251-late-records-dropped-by-a-skip.md). A skip of all late records dropped those that the dead letters could have taken
 - [W252](bugs/bug-W252-records-of-1969.md). Records with no Kafka timestamp went to a window of 1969
 - [O3](bugs/bug-O3-deposed-when-kafka-turns-slow.md). A sound leader was deposed when Kafka turned slow
+- [FL1](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). A backlog of a few seconds can move a quarter of a large job's state
 - [FL2](bugs/bug-FL2-slow-links-fence-many-workers.md). When many links to the brokers are slow, workers are fenced in vain
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
 - [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
@@ -454,7 +456,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 **Open**
 - [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 - [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and at 2 TB
-- [FL1](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). A backlog of a few seconds can move a quarter of a large job's state
 - [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation

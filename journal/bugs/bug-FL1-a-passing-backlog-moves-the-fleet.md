@@ -1,17 +1,18 @@
 # FL1. A backlog of a few seconds can move a quarter of a large job's state
 
-**Open.** Rank 3, broken promise. No answer is wrong.
+**Fixed.** Rank 3, broken promise. No answer is wrong.
 
 ## How it showed
 In [the run with 2 TB](../runs/the-fleet-on-separate-machines.md#getting-there), senders began a burst at different moments. Within seconds, a plan to spread hot ranges
 moved 28.8% of the keys. It took four minutes to land, and left workers with 3 to 17 GiB.
 
 ## Cause
-`Overloads` orders a plan when one worker has been behind for 4 s and others have room. The plan then evens out the whole job by the load of that moment.
-Nothing weighs the time that the move will take against the time for which the load has been seen.
+`Overloads` ordered a plan when one worker had been behind for 4 s and others had room. The plan then evened out the whole job by the load of that moment.
+Nothing weighed the time that the move would take against the time for which the load had been seen.
 
 ## Fix
-None has been tried. A rescue could take ranges only from the workers that are behind, and only as much state as lands before their backlog would be gone.
+A rescue takes only from the workers that are behind, and only as much state as can be copied in the time for which they have been.
+See [what a plan may move](../decisions/what-a-plan-may-move.md).
 
 ## Test
-There is none yet. It needs a simulated job whose partitions begin a burst some seconds apart, with state that takes minutes to move.
+`PassingBacklogTest` in the simulator, and `LocalPlansTest` for the planner at 200 to 320 workers.

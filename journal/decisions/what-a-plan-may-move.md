@@ -1,0 +1,53 @@
+# What a plan may move
+
+Every plan used to even out the whole job. That is harmless when a move takes a second. With 9 GB a worker it takes two to four minutes, and
+[on separate machines](../runs/the-fleet-on-separate-machines.md) small troubles became large ones. A few seconds of uneven backlog moved 28.8% of 2 TB.
+A plan that replaced one machine moved 305 GB. Seven workers of twenty came back with their disks, and five plans moved 86% of the keys between them.
+
+## A rescue
+| option | |
+| --- | --- |
+| Wait longer before any rescue | A hot key would wait too, though cutting it out copies nothing. Not built |
+| Take only from the workers that are behind | Not enough alone. In a burst on a third of the partitions a third of the workers are behind, and each would give most of what it has |
+| Plan for all, and call off the moves of the others | The taker of a hot key makes room by giving its own ranges away. With that called off, the plan only moves the trouble. Not built |
+| **Take only from those, and only what can be copied in the time for which the trouble has been seen** | Chosen (`MoveBudget`, `Relief`) |
+
+This is the usual answer to renting or buying: a load that has lasted a minute is expected to last another. A worker that is catching up gets no more time than that will take.
+It gives first what has the most load for its bytes. It gives nothing until the budget buys half of what an even plan would shed, since each move costs a cold cache and holds up the next.
+
+The planner's own figures, for 320 partitions of 6 GB on 200, 260 and 320 workers (`LocalPlansTest`):
+
+| | an even plan moves | now |
+| --- | --- | --- |
+| Ten times the load on 100 partitions, for 15 s | 19% or more | nothing |
+| Three times the load on one partition, for 2 minutes | | under one worker's state, in at most 16 pieces |
+| One worker is replaced while a sixteenth of the partitions has all the load | over 5% | under 1.5 workers' state, or 0.75% |
+
+In the simulator, bursts that began 4 s apart on three of eight partitions moved 17% of the keys, from four workers. With 100 keys a partition they now move none (`PassingBacklogTest`).
+With eight keys a partition, as that test first had, single keys still move, which is right: each is hot, and has no bytes to speak of.
+
+**The price.** A real overload of a whole partition now waits for its evidence. A worker with 6 GB and three times its share is relieved after 40 s, not 4. The rate of 50 MB/s is what
+those machines reached (5.6 GiB in 115 s), and is not measured as a job runs. One full core behind a slow link reached 7 MB/s, so there a rescue still comes too early.
+
+## Workers that join or leave
+Here calling moves off does work (`NeededMoves`). The usual plan is kept if it moves at most a tenth more than its moves from leavers and to newcomers, or a second's worth more.
+So an even job keeps the planner's joining of fragments, and a small one is evened out for free. Otherwise only those moves are made, and any unevenness waits for a rescue's evidence.
+A rescale changes everybody's share, so it still evens out the load of the last two minutes.
+
+## Workers that come back
+`ManyReturnsTest` loses a third of the workers and a broker for 20 s. Before, 25 to 27% of the keys ended away from their bytes. Now none do, and no event waits a second by ten seconds after the broker's return.
+There were five causes, which we found by reading. We did not measure each by itself.
+
+| cause | now |
+| --- | --- |
+| A restarted worker deleted its old files at the first audit of the store, within 5 s. Getting its ranges back was a race | It keeps them while it has no ranges or one is waiting, for two move deadlines at most |
+| A file that was written before a cut made a worker seem to have its neighbour's part too | A range that has landed goes back only to its last owner |
+| Only one returning worker was counted for each range | All are |
+| One that came too late for the fast path got an even share of a job that was still short of workers | It gets what it holds, if that is half a share or more |
+| It could displace a spare that stood in for somebody else | The worker that would keep the least leaves |
+
+**Survivors still take a lost third at once.** Holding those ranges back for their owners would spare the survivors half as much work again, on cold state. But nothing tells the controller
+that the owners will return, and every real loss would pay for the wait. What a survivor has fetched is wasted on a return, and that is all. **Returns are not gathered** either:
+each plan moves only that worker's own keys, and waiting would keep them on the store for longer.
+
+None of this has been run at full size.
