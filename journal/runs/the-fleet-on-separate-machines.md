@@ -62,3 +62,7 @@ The first had reported no wrong answer by then, but never made its last checks. 
 
 **Wrong guesses.** We expected the brokers or the controller to be the limit, and neither was while the network was sound. What a fleet adds is that some machine is always slow. A slow 1% decides the p99, and
 the two mechanisms that react to slowness were tuned on fleets in which it is rare.
+
+## A tenth again
+**The question.** FL1, FL2, the return of many workers and the slow start have been mended in the simulator. Do those fixes hold where a move takes minutes?
+A tenth is the smallest fleet in which a third of the workers can fail while several others are slow. It also rehearses the changes to the benchmark before the whole is run again.
