@@ -3,6 +3,10 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Keys send many events at once, each for another cold page, to a range that has not landed. */
@@ -85,6 +89,27 @@ class BurstsTest extends StagedMaps {
         assertThat(world.coverage().count(CoverageMark.LOADED_BEFORE_CALL)).isGreaterThan(4_000);
         assertThat(world.coverage().count(CoverageMark.CALL_PARKED) - parkedBefore)
                 .isLessThan(2_000);
+    }
+
+    @Test
+    void theUsualPagesOfAColdKeyShareOneRoundTrip() {
+        startWithColdMaps(60, 3_000);
+        moveToAnotherWorker();
+        IntStream.range(0, 10).forEach(sample -> send(sample, 500, 1));
+        millisUntilAnswered();
+        List<Integer> loadsByAnswer = new ArrayList<>();
+        delayMillis = answer -> {
+            if (answer instanceof Response.Pages pages) {
+                loadsByAnswer.add(pages.packedKeys().size());
+            }
+            return 0;
+        };
+
+        IntStream.range(10, 30).forEach(key -> send(key, 500, 1));
+        millisUntilAnswered();
+
+        // Only the first call starts in its turn, and so finds its misses one by one.
+        assertThat(loadsByAnswer).containsExactly(1, 2 * 19, 1);
     }
 
     private void sendBursts(int keys, int entries) {
