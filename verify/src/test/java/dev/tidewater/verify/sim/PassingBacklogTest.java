@@ -59,6 +59,19 @@ class PassingBacklogTest extends StagedFleet {
     }
 
     @Test
+    void theFirstWorkerToWarmUpIsNotGivenTheKeysOfTheOthers() {
+        eventNanos = 15 * MILLIS;
+        pass(20);
+        eventNanosOf.put(0, 3 * MILLIS);
+        pass(30);
+        assertThat(takeLongestWaitMillis()).as("how far behind the job is").isGreaterThan(10_000);
+        eventNanos = 3 * MILLIS;
+
+        assertEveryEventIsAnswered();
+        assertThat(partitionsMovedSince(atFirst)).isEmpty();
+    }
+
+    @Test
     void anOverloadThatLastsIsTakenFromItsWorkerAlone() {
         eventsPerRound.put(0, 5);
         world.timeline().runUntil(() -> status().plan().number() > firstPlan, 45 * SECONDS);

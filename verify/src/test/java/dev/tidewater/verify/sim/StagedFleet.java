@@ -65,6 +65,9 @@ abstract class StagedFleet {
     /** How long each event keeps its worker busy. */
     long eventNanos;
 
+    /** By partition, where that differs. */
+    final Map<Integer, Long> eventNanosOf = new HashMap<>();
+
     private final Map<String, Deque<Long>> unansweredNanos = new TreeMap<>();
     private final Map<String, Long> counts = new HashMap<>();
     private long longestWaitNanos;
@@ -224,7 +227,9 @@ abstract class StagedFleet {
                 .answering((_, state) ->
                         Codecs.STRING.encode(state.state(COUNT).orElse(0L).toString()))
                 .process((key, _, context) -> {
-                    long nanos = hotEventsPerRound > 0 && key.equals(HOT_KEY) ? MILLIS / 2 : eventNanos;
+                    long nanos = hotEventsPerRound > 0 && key.equals(HOT_KEY)
+                            ? MILLIS / 2
+                            : eventNanosOf.getOrDefault(scenario.partitionOf(key), eventNanos);
                     if (nanos > 0) {
                         cluster.workers().stream()
                                 .filter(machine ->

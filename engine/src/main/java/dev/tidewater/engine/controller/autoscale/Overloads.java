@@ -30,7 +30,20 @@ public final class Overloads {
 
     private static final double UNEVEN_SHARE = 1.15;
 
-    private final Map<Term, Long> behindSinceNanos = new HashMap<>();
+    /** A worker that gets this much faster is still warming up, and has not shown what it can do. */
+    private static final double FASTER = 1.1;
+
+    /** @param callsPerSecond its speed when it last got faster, which was at {@code steadySinceNanos} */
+    private record Behind(long sinceNanos, long steadySinceNanos, double callsPerSecond) {
+        Behind followedBy(Behind now) {
+            return now.callsPerSecond > FASTER * callsPerSecond
+                    ? new Behind(sinceNanos, now.steadySinceNanos, now.callsPerSecond)
+                    : this;
+        }
+    }
+
+    private final Map<Term, Behind> behind = new HashMap<>();
+    private final Room room = new Room();
     private final Map<Term, Duration> overloaded = new TreeMap<>();
     private final Set<Term> withBacklog = new HashSet<>();
     private long waitNanos;
@@ -42,7 +55,7 @@ public final class Overloads {
 
     /** @param demands of those of each worker's ranges that a plan could help */
     public void observe(long nowNanos, Map<Term, List<Demand>> demands) {
-        behindSinceNanos.keySet().removeIf(worker -> !isBehind(demands.getOrDefault(worker, List.of())));
+        behind.keySet().removeIf(worker -> !isBehind(demands.getOrDefault(worker, List.of())));
         overloaded.clear();
         withBacklog.clear();
         demands.forEach((worker, own) -> {
@@ -50,20 +63,28 @@ public final class Overloads {
                 withBacklog.add(worker);
             }
             if (isBehind(own)) {
-                long behindNanos = nowNanos - behindSinceNanos.computeIfAbsent(worker, _ -> nowNanos);
-                if (behindNanos >= LASTING_NANOS) {
+                Behind spell =
+                        behind.merge(worker, new Behind(nowNanos, nowNanos, callsPerSecond(own)), Behind::followedBy);
+                if (nowNanos - spell.sinceNanos() >= LASTING_NANOS) {
                     overloaded.put(
-                            worker, Duration.ofNanos(Math.min(behindNanos, (long) (1e9 * secondsToCatchUp(own)))));
+                            worker, Duration.ofNanos(gainPerSecond(own) > 0 ? 0 : nowNanos - spell.steadySinceNanos()));
                 }
             }
         });
+        Set<Term> withRoom = new HashSet<>(demands.keySet());
+        withRoom.removeAll(withBacklog);
+        room.observe(nowNanos, withRoom);
+    }
+
+    public Room room() {
+        return room;
     }
 
     public Set<Term> workers() {
         return overloaded.keySet();
     }
 
-    /** For how long each of those has been behind, or how soon it will have caught up by itself if that is less. */
+    /** For how long each of those has been behind without getting faster. It is zero for one whose backlog is shrinking. */
     public Map<Term, Duration> evidence() {
         return new TreeMap<>(overloaded);
     }
@@ -133,13 +154,12 @@ public final class Overloads {
     }
 
     private static boolean isBehind(List<Demand> demands) {
-        return hasBacklog(demands) && secondsToCatchUp(demands) > SECONDS_TO_CATCH_UP;
+        long backlog = demands.stream().mapToLong(Demand::backlog).sum();
+        return hasBacklog(demands) && backlog > SECONDS_TO_CATCH_UP * gainPerSecond(demands);
     }
 
-    private static double secondsToCatchUp(List<Demand> demands) {
-        double arriving = demands.stream().mapToLong(Demand::arrivalsPerMinute).sum() / 60.0;
-        long backlog = demands.stream().mapToLong(Demand::backlog).sum();
-        double gaining = callsPerSecond(demands) - arriving;
-        return gaining > 0 ? backlog / gaining : Double.POSITIVE_INFINITY;
+    private static double gainPerSecond(List<Demand> demands) {
+        return callsPerSecond(demands)
+                - demands.stream().mapToLong(Demand::arrivalsPerMinute).sum() / 60.0;
     }
 }

@@ -21,6 +21,9 @@ public final class Relief {
     /** Of the level. A key with less load goes with its neighbours. */
     private static final double KEY_WORTH_A_CUT = 0.15;
 
+    /** Of the level. A giver with less has no more load than any plan may leave it, so its trouble has some other cause. */
+    private static final double PLAINLY_HEAVIER = 1.1;
+
     private final Profile size;
     private final Profile load;
     private final List<WorkerLoad> givers;
@@ -91,6 +94,9 @@ public final class Relief {
     }
 
     private List<Range> worthwhileGifts(WorkerLoad giver, long budget) {
+        if (giver.weight < PLAINLY_HEAVIER * band.aim()) {
+            return List.of();
+        }
         List<Range> gifts = gifts(giver, (double) budget);
         return loadOf(gifts) >= LEAST_GAIN * loadOf(gifts(giver, size.total())) ? gifts : List.of();
     }

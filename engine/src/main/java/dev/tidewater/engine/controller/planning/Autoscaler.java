@@ -125,13 +125,14 @@ final class Autoscaler {
         return plans.enactWhenIntroduced(() -> Optional.of(candidates.staying())
                 .filter(workers ->
                         !workers.isEmpty() && workers.equals(candidates.active()) && !candidates.hasOrphans())
-                .map(workers -> plans.proposer().relieve(evidence, withNoRoom(workers)))
+                .map(workers -> plans.proposer()
+                        .relieve(loads.overloads().room().match(context.nanos(), evidence, ableToTake(workers))))
                 .filter(plans::movesAnything));
     }
 
-    private Set<Term> withNoRoom(List<Term> workers) {
+    private Set<Term> ableToTake(List<Term> workers) {
         return workers.stream()
-                .filter(worker -> loads.overloads().withBacklog().contains(worker) || waitsForKafka(worker))
+                .filter(worker -> !loads.overloads().withBacklog().contains(worker) && !waitsForKafka(worker))
                 .collect(Collectors.toSet());
     }
 

@@ -48,8 +48,16 @@ final class CallCosts {
 
     /** Its arrivals, and its backlog as if that were to be cleared in a minute. */
     RangeLoad loadOf(Slice slice, Demand demand, double doubt) {
-        double perCallMade =
-                (demand.arrivalsPerMinute() + demand.backlog()) / 60.0 / Math.max(1, demand.allCallsPerMinute());
+        return loadOf(slice, demand, demand.arrivalsPerMinute() + demand.backlog(), doubt);
+    }
+
+    /** Without what being behind adds to it: the backlog, and the somewhat dearer calls of a cold cache. */
+    RangeLoad arrivingLoadOf(Slice slice, Demand demand, double doubt) {
+        return loadOf(slice, demand, demand.arrivalsPerMinute(), Math.max(doubt, PLAINLY_DEARER));
+    }
+
+    private RangeLoad loadOf(Slice slice, Demand demand, long callsPerMinute, double doubt) {
+        double perCallMade = callsPerMinute / 60.0 / Math.max(1, demand.allCallsPerMinute());
         LongToDoubleFunction weight =
                 nanos -> usualNanos > 0 && nanos > doubt * usualNanos ? perCallMade * nanos / usualNanos : perCallMade;
         SortedMap<Integer, Double> hotKeys = new TreeMap<>();

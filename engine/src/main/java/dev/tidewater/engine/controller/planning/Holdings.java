@@ -47,6 +47,11 @@ final class Holdings {
         return current(loads.history()::recent);
     }
 
+    /** With only that part of the recent load which would go with the keys to a new owner, and stay. */
+    List<Holding> withArrivingLoad() {
+        return current(loads::arriving);
+    }
+
     /** See {@link Overloads#evidence}. There is none in a move or a failover, when the figures show mostly that, and not the keys' own load. */
     Map<Term, Duration> evidenceOfOverload() {
         return loads.isOverloaded() && loads.isSettled() ? loads.overloads().evidence() : Map.of();

@@ -34,6 +34,7 @@ final class Loads {
     private final LeaderContext context;
     private final HeartbeatTracker roster;
     private final LoadHistory history;
+    private final LoadHistory arrivals;
     private final Overloads overloads = new Overloads();
     private long usualNanos;
 
@@ -41,6 +42,7 @@ final class Loads {
         this.context = context;
         this.roster = roster;
         this.history = new LoadHistory(context.nanos());
+        this.arrivals = new LoadHistory(context.nanos());
     }
 
     void start() {
@@ -56,21 +58,32 @@ final class Loads {
         demands.forEach((owner, own) ->
                 doubts.put(owner, CallCosts.doubtOf(own, overloads.workers().contains(owner))));
         Map<Range, Optional<RangeLoad>> measured = new LinkedHashMap<>();
+        Map<Range, Optional<RangeLoad>> arriving = new LinkedHashMap<>();
         for (EpochState tenure : current) {
             // While its state arrives, its calls cost more than they will.
             double doubt =
                     roster.hasLanded(tenure) ? doubts.getOrDefault(tenure.owner(), 0.0) : Double.POSITIVE_INFINITY;
+            Range range = tenure.range();
+            Optional<Demand> demand = demandOf(tenure);
             measured.put(
-                    tenure.range(),
-                    demandOf(tenure)
-                            .map(demand -> costs.loadOf(tenure.range().slice(), demand, doubt))
+                    range,
+                    demand.map(it -> costs.loadOf(range.slice(), it, doubt)).or(() -> byCallsMade(tenure)));
+            arriving.put(
+                    range,
+                    demand.map(it -> costs.arrivingLoadOf(range.slice(), it, doubt))
                             .or(() -> byCallsMade(tenure)));
         }
+        arrivals.record(context.nanos(), arriving, false);
         history.record(context.nanos(), measured, isSettled() || !isOverloaded());
     }
 
     LoadHistory history() {
         return history;
+    }
+
+    /** See {@link CallCosts#arrivingLoadOf}. */
+    Optional<RangeLoad> arriving(Range range) {
+        return arrivals.recent(range);
     }
 
     Overloads overloads() {
@@ -91,7 +104,7 @@ final class Loads {
         return isOverloaded() ? Math.max(1, usualNanos / DEAREST_UNIT_NANOS) : 1;
     }
 
-    /** Each worker's recent load. */
+    /** The load that arrives for each worker. */
     Map<Term, Long> of(List<Term> workers) {
         Map<Term, Long> loads = new TreeMap<>();
         workers.forEach(worker -> loads.put(
@@ -122,7 +135,7 @@ final class Loads {
         return context.state()
                 .tenuresOf(worker)
                 .filter(EpochState::isCurrent)
-                .flatMap(tenure -> history.recent(tenure.range()).stream());
+                .flatMap(tenure -> arriving(tenure.range()).stream());
     }
 
     private boolean lacksOnlyTime(EpochState tenure) {

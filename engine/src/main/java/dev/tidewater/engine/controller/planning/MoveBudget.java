@@ -28,7 +28,7 @@ final class MoveBudget {
     /** @param evidence for each worker in trouble, how long a move from it may take */
     Map<Term, Long> ofEach(Map<Term, Duration> evidence) {
         Map<Term, Long> budgets = new TreeMap<>();
-        evidence.forEach((worker, time) -> budgets.put(worker, bytesIn(time)));
+        evidence.forEach((worker, time) -> budgets.put(worker, bytesIn(time.plus(NEGLIGIBLE))));
         return budgets;
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller.planning;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.controller.autoscale.Room;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
@@ -153,17 +154,14 @@ final class Proposer {
                                 placement -> placement.range().slice().width())));
     }
 
-    /**
-     * Takes load from workers in trouble, and from no others.
-     *
-     * @param evidence for each of them, how long a move from it may take
-     * @param busy workers that are to be given nothing
-     */
-    Proposal.Change relieve(Map<Term, Duration> evidence, Set<Term> busy) {
+    /** Takes load from workers in trouble, and from no others. */
+    Proposal.Change relieve(Room.Match match) {
         List<Term> workers = candidates.active();
         List<Placement> layout = foreseenFor(workers).orElseGet(() -> {
-            List<Holding> recent = holdings.withRecentLoad();
-            return withinDisks(recent, workers, Relief.plan(recent, workers, budget.ofEach(evidence), busy));
+            List<Holding> arriving = holdings.withArrivingLoad();
+            Set<Term> busy = new HashSet<>(workers);
+            busy.removeAll(match.takers());
+            return withinDisks(arriving, workers, Relief.plan(arriving, workers, budget.ofEach(match.givers()), busy));
         });
         return new Proposal.Change("spread hot ranges", candidates.wanted(), workers, List.of(), layout);
     }

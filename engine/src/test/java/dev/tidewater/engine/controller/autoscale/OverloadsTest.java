@@ -8,6 +8,8 @@ import dev.tidewater.engine.protocol.Demand;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +43,45 @@ class OverloadsTest {
         assertThat(secondsOfRescues(demand(1500, 9000), demand(600, 5000), 0)).isEmpty();
     }
 
+    @Test
+    void aMoveMayTakeAsLongAsItsGiverHasBeenLosingGround() {
+        assertThat(secondsForAMove(_ -> demand(1500, 90_000), _ -> demand(500, 0)))
+                .isEqualTo(60);
+    }
+
+    @Test
+    void aShrinkingBacklogIsWorthNoLongMove() {
+        assertThat(secondsForAMove(_ -> demand(900, 90_000), _ -> demand(500, 0)))
+                .isZero();
+    }
+
+    @Test
+    void norIsAWorkerThatIsStillGettingFaster() {
+        assertThat(secondsForAMove(at -> demand(400 + 10L * at, 1500, 90_000), _ -> demand(500, 0)))
+                .isLessThan(10);
+    }
+
+    @Test
+    void norIsATakerThatHasOnlyJustCaughtUp() {
+        assertThat(secondsForAMove(_ -> demand(1500, 90_000), at -> demand(500, at < 55 ? 5000 : 0)))
+                .isBetween(4L, 5L);
+    }
+
+    /** After a minute of these demands, by the second. */
+    private static long secondsForAMove(IntFunction<Demand> giver, IntFunction<Demand> taker) {
+        Overloads overloads = new Overloads();
+        IntStream.rangeClosed(0, 60)
+                .forEach(at -> overloads.observe(
+                        Duration.ofSeconds(at).toNanos(),
+                        Map.of(FIRST, List.of(giver.apply(at)), SECOND, List.of(taker.apply(at)))));
+        return overloads
+                .room()
+                .match(Duration.ofMinutes(1).toNanos(), overloads.evidence(), Set.of(SECOND))
+                .givers()
+                .getOrDefault(FIRST, Duration.ofDays(1))
+                .toSeconds();
+    }
+
     private static List<Integer> secondsOfRescues(Demand first, Demand second, int settledFrom) {
         Overloads overloads = new Overloads();
         Map<Term, Long> loads = Map.of(FIRST, first.arrivalsPerMinute(), SECOND, second.arrivalsPerMinute());
@@ -55,6 +96,11 @@ class OverloadsTest {
     }
 
     private static Demand demand(long arrivalsPerSecond, long backlog) {
-        return new Demand(new Epoch(1), List.of(60_000L), 1_000_000, List.of(), 60 * arrivalsPerSecond, backlog);
+        return demand(1000, arrivalsPerSecond, backlog);
+    }
+
+    private static Demand demand(long callsPerSecond, long arrivalsPerSecond, long backlog) {
+        return new Demand(
+                new Epoch(1), List.of(60 * callsPerSecond), 1_000_000, List.of(), 60 * arrivalsPerSecond, backlog);
     }
 }
