@@ -11,7 +11,7 @@ moved 28.8% of the keys. It took four minutes to land, and left workers with 3 t
 Nothing weighed the time that the move would take against the time for which the load had been seen.
 
 ## Fix
-A rescue takes only from the workers that are behind, and only as much state as can be copied in the time for which they have been.
+A rescue takes only from the workers that are behind, goes by arrivals, and waits the longer the more state it would move.
 See [what a plan may move](../decisions/what-a-plan-may-move.md).
 
 ## Test

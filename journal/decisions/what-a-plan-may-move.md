@@ -12,8 +12,9 @@ A plan that replaced one machine moved 305 GB. Seven workers of twenty came back
 | Plan for all, and call off the moves of the others | The taker of a hot key makes room by giving its own ranges away. With that called off, the plan only moves the trouble. Not built |
 | **Take only from those, and only what can be copied in the time for which the trouble has been seen** | Chosen (`MoveBudget`, `Relief`) |
 
-This is the usual answer to renting or buying: a load that has lasted a minute is expected to last another. A worker that is catching up gets no more time than that will take.
+This is the usual answer to renting or buying: a load that has lasted a minute is expected to last another.
 It gives first what has the most load for its bytes. It gives nothing until the budget buys half of what an even plan would shed, since each move costs a cold cache and holds up the next.
+It may then spend twice its budget. At first it stopped at the budget, and in the simulator that left a worker with 356 events a second where it could do 333.
 
 The planner's own figures, for 320 partitions of 6 GB on 200, 260 and 320 workers (`LocalPlansTest`):
 
@@ -25,6 +26,11 @@ The planner's own figures, for 320 partitions of 6 GB on 200, 260 and 320 worker
 
 In the simulator, bursts that began 4 s apart on three of eight partitions moved 17% of the keys, from four workers. With 100 keys a partition they now move none (`PassingBacklogTest`).
 With eight keys a partition, as that test first had, single keys still move, which is right: each is hot, and has no bytes to speak of.
+
+**That was not enough.** On five real workers with 12 GiB each, a cold start put all 10 to 25 s behind. Five seconds after the first had caught up, three others gave it 9.4% of all keys, though they
+caught up 25 s later. The even keys had looked uneven, because a backlog counted as load. So a rescue now goes by arrivals, and counts a call as dearer only above twice the usual.
+A worker has no evidence while its backlog shrinks, and loses what it has whenever it gets a tenth faster. And takers need evidence too: together they receive no more than the time
+for which they have had no backlog allows (`Room`). We did not measure these by themselves, and have not repeated that run.
 
 **The price.** A real overload of a whole partition now waits for its evidence. A worker with 6 GB and three times its share is relieved after 40 s, not 4. The rate of 50 MB/s is what
 those machines reached (5.6 GiB in 115 s), and is not measured as a job runs. One full core behind a slow link reached 7 MB/s, so there a rescue still comes too early.

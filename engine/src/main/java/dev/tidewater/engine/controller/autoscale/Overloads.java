@@ -33,9 +33,15 @@ public final class Overloads {
     /** A worker that gets this much faster is still warming up, and has not shown what it can do. */
     private static final double FASTER = 1.1;
 
+    /** A worker's rates are averages, so for this long after it has become full it only seems to be getting faster. */
+    private static final long METERS_SETTLE_NANOS = Duration.ofSeconds(20).toNanos();
+
     /** @param callsPerSecond its speed when it last got faster, which was at {@code steadySinceNanos} */
     private record Behind(long sinceNanos, long steadySinceNanos, double callsPerSecond) {
         Behind followedBy(Behind now) {
+            if (now.sinceNanos - sinceNanos < METERS_SETTLE_NANOS) {
+                return new Behind(sinceNanos, steadySinceNanos, now.callsPerSecond);
+            }
             return now.callsPerSecond > FASTER * callsPerSecond
                     ? new Behind(sinceNanos, now.steadySinceNanos, now.callsPerSecond)
                     : this;

@@ -15,7 +15,10 @@ import java.util.stream.Stream;
  * the most load for its bytes, until it is level with the takers or its budget of bytes is spent.
  */
 public final class Relief {
-    /** Of what a giver would shed with no budget. Less is not worth a hand-over and a cold cache, so it waits for a larger budget. */
+    /**
+     * A giver waits until its budget buys this much of what it would shed with none. It may then overspend in proportion, since half a
+     * rescue would leave it behind until that had landed.
+     */
     private static final double LEAST_GAIN = 0.5;
 
     /** Of the level. A key with less load goes with its neighbours. */
@@ -43,7 +46,7 @@ public final class Relief {
      * Returns the whole layout, in which each very hot key has a range of its own even if nothing moves.
      *
      * @param holdings sorted, and each owned by one of the workers
-     * @param budgets the workers to relieve, each with the bytes that it may send
+     * @param budgets the workers to relieve, each with the bytes that must buy half of its relief
      * @param busy workers that are to be given nothing
      */
     public static List<Placement> plan(
@@ -98,7 +101,9 @@ public final class Relief {
             return List.of();
         }
         List<Range> gifts = gifts(giver, (double) budget);
-        return loadOf(gifts) >= LEAST_GAIN * loadOf(gifts(giver, size.total())) ? gifts : List.of();
+        return loadOf(gifts) >= LEAST_GAIN * loadOf(gifts(giver, size.total()))
+                ? gifts(giver, (double) budget / LEAST_GAIN)
+                : List.of();
     }
 
     private List<Range> gifts(WorkerLoad giver, double budget) {

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 
 /**
  * How many bytes an uneven load is worth moving. A load is expected to last about as long again as it has lasted, and a move pays only
- * once it has landed. So a worker may send what can be copied in the time for which its trouble has been seen. A hot key has next to no
+ * once it has landed. So a worker has a budget of what can be copied in the time for which its trouble has been seen. A hot key has next to no
  * bytes and is dealt with at once, while gigabytes need a minute of evidence. See journal/decisions/what-a-plan-may-move.md.
  */
 final class MoveBudget {

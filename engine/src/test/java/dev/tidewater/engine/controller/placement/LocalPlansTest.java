@@ -42,13 +42,14 @@ class LocalPlansTest {
     }
 
     @Test
-    void aRescueStopsAtItsBudget() {
+    void aRescueWaitsUntilItsBudgetBuysHalfOfItAndThenGoesAllTheWay() {
         Fleet fleet = withLoadTimes(3, 0, 1, evenFleet(320));
+        Set<Term> behind = ownersOfFirst(1, fleet);
 
-        relieve(fleet, ownersOfFirst(1, fleet), 50);
-
-        assertThat(fleet.moved() * PARTITIONS * PARTITION_BYTES / BYTES_PER_SECOND)
-                .isBetween(45.0, 50.0);
+        assertThat(relieve(fleet, behind, 38).changed()).isEmpty();
+        assertThat(secondsToCopy(relieve(fleet, behind, 41), PARTITIONS * PARTITION_BYTES))
+                .isLessThanOrEqualTo(2 * 41);
+        assertThat(fleet.busiest()).isLessThan(1.15);
     }
 
     @Test
@@ -76,6 +77,7 @@ class LocalPlansTest {
         relieve(fleet, Set.of(behind), 8);
 
         assertThat(fleet.busiest()).isLessThan(0.55 * before);
+        assertThat(secondsToCopy(fleet, 80e9)).isLessThanOrEqualTo(2 * 8);
     }
 
     @ParameterizedTest
@@ -106,6 +108,10 @@ class LocalPlansTest {
 
         assertThat(fleet.moves()).allMatch(move -> move.from().equals(drained));
         assertThat(fleet.busiest()).isLessThanOrEqualTo(before);
+    }
+
+    private static double secondsToCopy(Fleet fleet, double allBytes) {
+        return fleet.moved() * allBytes / BYTES_PER_SECOND;
     }
 
     private static Fleet evenFleet(int workers) {
