@@ -94,6 +94,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Finding stalls without being told](decisions/truthful-health.md), and [skipping one record](decisions/remedies.md)
 - [Moving again](decisions/moving-again.md)
 - [Plans by demand](decisions/plans-by-demand.md)
+- [What a plan may move](decisions/what-a-plan-may-move.md)
 - [Restarts with the disk intact](decisions/restarts.md)
 - [Telling a dead machine from a paused process](decisions/dead-machines.md)
 - [Leaving a slow machine](decisions/slow-workers.md)
@@ -116,6 +117,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
+- [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), and [a third](runs/third-reading-after-f82a90be.md)
 
@@ -159,6 +161,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [F10](bugs/bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
 - [K34](bugs/bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
 - [K30](bugs/bug-K30-strangers-record-between-stages.md). A stranger's record was taken as the job's own
+- [GR1](bugs/bug-GR1-sound-records-of-a-brief-number.md). Sound records were rejected if their number of partitions had lasted only a moment
+- [GR2](bugs/bug-GR2-stray-counted-after-a-growth.md). After a growth, some misplaced records were counted
+- [GR3](bugs/bug-GR3-stale-row-of-a-growing-table.md). A join gave outdated rows until it noticed that its table had gained partitions
 - [K28](bugs/bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
 - [F4](bugs/bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
 - [K12](bugs/bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results
@@ -437,6 +442,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [W251](bugs/bug-W251-late-records-dropped-by-a-skip.md). A skip of all late records dropped those that the dead letters could have taken
 - [W252](bugs/bug-W252-records-of-1969.md). Records with no Kafka timestamp went to a window of 1969
 - [O3](bugs/bug-O3-deposed-when-kafka-turns-slow.md). A sound leader was deposed when Kafka turned slow
+- [FL1](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). A backlog of a few seconds can move a quarter of a large job's state
 - [FL2](bugs/bug-FL2-slow-links-fence-many-workers.md). When many links to the brokers are slow, workers are fenced in vain
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
 - [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
@@ -450,7 +456,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 **Open**
 - [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 - [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and at 2 TB
-- [FL1](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). A backlog of a few seconds can move a quarter of a large job's state
 - [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation

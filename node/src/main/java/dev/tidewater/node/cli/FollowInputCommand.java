@@ -3,11 +3,8 @@ package dev.tidewater.node.cli;
 import dev.tidewater.node.document.FollowInput;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -16,29 +13,18 @@ import picocli.CommandLine.Option;
             "Goes on with an input that has gained partitions, and keeps all state.",
             "It is needed only if the job cannot be sure of each key's order."
         })
-final class FollowInputCommand implements Callable<Integer> {
-    @Option(names = "--stage", paramLabel = "STAGE", description = "The stage that reads it, if the job has several.")
-    private @Nullable String stage;
-
+final class FollowInputCommand extends InputCommand {
     @Option(
             names = "--partition-counts",
             split = ",",
             paramLabel = "N",
             description =
-                    "Each number of partitions that the topic has had since, as in 50,60. Default: those that workers have seen.")
+                    "Each number of partitions that the topic has had since, as in 50,60, or the one that it is about to get. Default: those that workers have seen.")
     private @Nullable List<Integer> counts;
-
-    @ArgGroup(multiplicity = "1")
-    private Target target;
-
-    @Mixin
-    private Confirmation confirmation;
 
     @Override
     public Integer call() {
         return confirmation.send(
-                target,
-                FollowInput.PATH,
-                new FollowInput(Optional.ofNullable(stage), Optional.ofNullable(counts), confirmation.given()));
+                target, FollowInput.PATH, new FollowInput(stage(), Optional.ofNullable(counts), confirmation.given()));
     }
 }

@@ -18,6 +18,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,10 +46,19 @@ final class Candidates {
         return workers.isEmpty() ? active() : workers;
     }
 
-    /** These spares and the workers that stay, without as many of the emptiest of those as would be too many. */
-    List<Term> makingRoomFor(List<Term> spares, int room) {
+    /**
+     * These spares and the workers that stay, without as many of the emptiest of those as would be too many.
+     *
+     * @param keysKept how many keys a worker would keep once the spares had theirs
+     */
+    List<Term> makingRoomFor(List<Term> spares, int room, ToLongFunction<Term> keysKept) {
         List<List<Term>> tiers = new ArrayList<>(List.of(spares));
-        tiers.addAll(copies.emptiestLast(staying()));
+        for (List<Term> tier : copies.emptiestLast(staying())) {
+            tiers.addAll(tier.stream()
+                    .collect(Collectors.groupingBy(
+                            worker -> -keysKept.applyAsLong(worker), TreeMap::new, Collectors.toList()))
+                    .values());
+        }
         return choose(tiers, room);
     }
 
@@ -121,15 +132,16 @@ final class Candidates {
     }
 
     /**
-     * The active workers that are not stopping. One whose store has become the wrong one is left out, so that the next plan takes its
+     * The active workers that are not stopping. One whose store has become the wrong one, or that is too slow, is left out, so that the next plan takes its
      * ranges rather than give it more, unless none is better off.
      */
     List<Term> staying() {
         List<Term> willing = active().stream()
                 .filter(term -> roster.stanceOf(term) != Readiness.STOPPING)
                 .toList();
-        List<Term> able =
-                willing.stream().filter(term -> !hasLostTheStore(term)).toList();
+        List<Term> able = willing.stream()
+                .filter(term -> !hasLostTheStore(term) && !roster.isBeingReplaced(term))
+                .toList();
         return able.isEmpty() ? willing : able;
     }
 

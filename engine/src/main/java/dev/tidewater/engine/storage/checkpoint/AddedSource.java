@@ -49,14 +49,18 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
                 leads.add(new SlicePosition(part.intersect(slice), offset, watermark));
             }
         });
-        return new AddedSource(source, SourcePosition.at(lowest, watermark, leads));
+        // The records that it will take were sent after the topic grew, and so after any time that the range knows of.
+        return new AddedSource(
+                source,
+                SourcePosition.at(lowest, watermark, leads)
+                        .withUnreadSince(closing.source().unreadSinceMillis()));
     }
 
     AddedSource after(Advance advance) {
         return new AddedSource(
                 source,
                 position.advancedTo(advance.offset, advance.watermark)
-                        .withReadEnds(advance.readEnds.stream())
+                        .withReadEnds(advance.readEnds)
                         .stoppingBefore(advance.futureRecord.stream()));
     }
 }

@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.GrowthSighting;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.InputProblem;
@@ -148,6 +147,16 @@ public final class PartitionCheck {
         }
     }
 
+    /** Runs an action once the brokers have denied that the topic has grown. If it has, the action never runs. */
+    public void whenNotGrown(Runnable action) {
+        int partitions = input.topicPartitions();
+        whenUnchanged(() -> {
+            if (input.topicPartitions() == partitions) {
+                action.run();
+            }
+        });
+    }
+
     void lookIfDue() {
         if (stake != Stake.NOTHING && ports.loop().nanos() - lookedNanos >= lookNanos()) {
             look();
@@ -245,7 +254,7 @@ public final class PartitionCheck {
     private Problem growth() {
         String count = counts.latest() > input.topicPartitions() ? Integer.toString(counts.latest()) : "more";
         if (counts.canFollow()) {
-            String command = "tidewater follow-input --stage " + CallSite.quoted(input.stage());
+            String command = InputProblems.follow(input.stage());
             return InputProblem.INPUT_GREW
                     .of(
                             input.topic(),
@@ -254,6 +263,12 @@ public final class PartitionCheck {
                                     + ", so keys now go elsewhere. The stage waits until the job reads them all. If that does not happen within seconds, '"
                                     + command + "' says why, and how to go on")
                     .withRemedy(command);
+        }
+        if (!input.state().preloads().isEmpty()) {
+            return InputProblem.INPUT_GREW.of(
+                    input.topic(),
+                    "topic " + input.topic() + " gained partitions while the job was loading its older rows."
+                            + " If it has them all, it goes on within minutes. Otherwise start it again, under a new name");
         }
         String text = "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
                 + " when the job began, so keys now go elsewhere. The stage is blocked. To keep its state, run"
