@@ -4,7 +4,6 @@ import static check.Tape.*;
 
 import check.Cluster.Node;
 import java.util.*;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -155,12 +154,9 @@ final class Changes {
         List<TopicPartition> between = clients.admin.listTopics().names().get().stream()
                 .filter(topic -> topic.startsWith("tidewater.main.to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
         try (var consumer = Clients.consumer()) {
-            // The leader looks every five minutes, and its clock can skip those.
-            boolean trimmed = IntStream.range(0, 8).anyMatch(attempt -> {
-                run.calm("two hours later");
-                run.faults.leader().holdBackMonotonicClock(-300);
-                return await(15, () -> !consumer.beginningOffsets(between).containsValue(0L));
-            });
+            run.calm("two hours later");
+            // The leader looks every five minutes.
+            boolean trimmed = await(330, () -> !consumer.beginningOffsets(between).containsValue(0L));
             note(trimmed ? "trimmed" : "broken", "PR94: the topics between stages begin at " + consumer.beginningOffsets(between).values());
         }
         run.disaster();
