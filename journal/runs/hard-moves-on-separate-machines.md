@@ -76,3 +76,23 @@ The relay shows that much of it was the brokers', so quieter hosts are needed to
 ## Sixth run
 **The question.** Since the fifth run, bills and the cache have been rebuilt, and one machine says that the hard cases add a few hundred ms. A tenth of the fleet said seconds.
 What do a two-core worker's processor and disk do in those seconds, with 12 GiB on 8 GiB of memory? One fleet with a profiler on each worker answers that.
+
+Neither this run nor the next was taken to its last checks. The hosts withheld up to 18% of a worker's time when we looked, and one worker lost 45% for a minute, to its host or its disk.
+
+| build | case | no rescale | grow | shrink | landed, s |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `45f636bb` | bills | 7,979 | 36,471 | over 10 s; cut short | 422 |
+| `7de5b061` | bursts | 42,009 | 5,767 | 9,921 | 142; 745 |
+| `7de5b061` | orders | 46,039 | 17,170 | 2,394 | 103; 140 |
+
+So at this size the hard traffic overloads a two-core worker even with no rescale, which one machine does not show. The profiles had no single cause:
+
+| seen | done |
+| --- | --- |
+| Under bills the engine took 68% of a core, local reads 30% and the collector 19%. A bill made two reads, so Linux read 115 KB for 67 | It makes one read |
+| A source packed file pieces on its engine thread, which took up to 47% of that | Tasks pack them |
+| A cold key cost about 100 µs of the engine, 16% of it in the search for held monitors | Its usual pages are loaded together, so it seldom parks. A cheaper search would have saved 8% at most, and was not built |
+| The engine's thread stood in the run queue for 20 to 30% of the time | Keeping the other threads to the second core raised a full engine's share from 66 to 72%, in four alternations. That is too little to justify pinning threads in other people's containers |
+| After the cold start, the worker that caught up first was given 9.4% of all keys, by the first fix of FL1. It alone then fell behind under bursts, which is the 42,009 | [Takers need evidence too](../decisions/what-a-plan-may-move.md) |
+| That worker later copied at 4.7 MiB/s, long past its deadline, which is the 745 s | |
+| After 17 minutes of bursts, the next quarter hour made every key on every worker miss twice, which is the 46,039. The orders began before all had settled | |
