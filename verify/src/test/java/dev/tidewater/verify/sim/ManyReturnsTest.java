@@ -58,7 +58,7 @@ class ManyReturnsTest extends StagedFleet {
     }
 
     @Test
-    void aWorkerKeepsItsFilesUntilItIsFitToUseThem() {
+    void oneWorkerComesBackAndCannotReachKafkaAtFirst() {
         startWithSharedFiles(0);
         Machine worker = ownersOfParts().getFirst();
         worker.kill();

@@ -70,10 +70,7 @@ class RestartsTest extends StagedJob {
 
     @Test
     void aWorkerThatComesBackWhileItsFailoverIsUnderWayEndsIt() {
-        Machine worker = cluster.workers().stream()
-                .filter(it -> it.workerId().equals(atFirst.get(Range.whole(0))))
-                .findFirst()
-                .orElseThrow();
+        Machine worker = firstOwner();
         Runnable mend = world.weather().raise(Weather.Mishap.STORE_SLOW, 1);
         worker.kill();
         await("the failover", () -> status().plan().number() > firstPlan);
@@ -83,6 +80,30 @@ class RestartsTest extends StagedJob {
 
         assertAllAreHomeAndCopiedNothing(List.of(worker));
         assertThat(status().plan().number()).isEqualTo(firstPlan + 2);
+    }
+
+    @Test
+    void aWorkerWithNoRangesKeepsItsFilesForTwoMoveDeadlines() {
+        Machine worker = firstOwner();
+        List<String> files = worker.disk().list().stream().filter(cluster.store().runs()::contains).toList();
+        worker.kill();
+        await("the failover", () -> status().plan().number() > firstPlan);
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        long deadlineNanos = scenario.settings().moveDeadline().toNanos();
+
+        cluster.boot(worker);
+        world.timeline().runFor(deadlineNanos);
+        assertThat(worker.disk().list()).containsAll(files);
+
+        world.timeline().runFor(deadlineNanos + 20 * Timeline.SECONDS);
+        assertThat(worker.disk().list()).doesNotContainAnyElementsOf(files);
+    }
+
+    private Machine firstOwner() {
+        return cluster.workers().stream()
+                .filter(it -> it.workerId().equals(atFirst.get(Range.whole(0))))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void assertAllAreHomeAndCopiedNothing(List<Machine> restarted) {
