@@ -85,7 +85,9 @@ class RestartsTest extends StagedJob {
     @Test
     void aWorkerWithNoRangesKeepsItsFilesForTwoMoveDeadlines() {
         Machine worker = firstOwner();
-        List<String> files = worker.disk().list().stream().filter(cluster.store().runs()::contains).toList();
+        List<String> files = worker.disk().list().stream()
+                .filter(cluster.store().runs()::contains)
+                .toList();
         worker.kill();
         await("the failover", () -> status().plan().number() > firstPlan);
         world.timeline().runFor(10 * Timeline.SECONDS);
