@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
@@ -154,6 +155,11 @@ public final class Stage<K, V> {
     /** The join with a table that it begins with, unless that goes by event time. */
     public @Nullable TableLookup<K, V> tableLookup() {
         return parts.tableLookup;
+    }
+
+    /** How the records for its window may be combined before they are sent. */
+    public @Nullable Combiner<V, ?> combiner() {
+        return parts.combiner;
     }
 
     /** Whether even what compaction removed from a new job's backlog is a loss. */
@@ -399,6 +405,12 @@ public final class Stage<K, V> {
         /** Not for jobs. This is how {@code KeyedFlow.join} tells the engine which records of its stage are the table's. */
         public Builder<K, V> lookingUp(TableLookup<K, V> lookup) {
             parts.tableLookup = lookup;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#combiner}. */
+        public Builder<K, V> combiningWith(Combiner<V, ?> combiner) {
+            parts.combiner = combiner;
             return this;
         }
 

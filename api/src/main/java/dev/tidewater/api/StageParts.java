@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class StageParts<K, V> implements Cloneable {
 
     @Nullable
     TableLookup<K, V> tableLookup;
+
+    @Nullable
+    Combiner<V, ?> combiner;
 
     @Nullable
     TimerFunction<K> onTimer;

@@ -115,12 +115,28 @@ public final class Flow<K, V> {
      * in that topic's stage. Any other is behind an internal topic, as after {@link #keyBy}.
      */
     public KeyedFlow<K, V> byKey() {
-        return grouped(valueCodec);
+        return grouped(valueCodec, false);
     }
 
     /** As {@link #byKey()}, for values that an operator has changed and that have to be stored or sent. */
     public KeyedFlow<K, V> byKey(Codec<V> codec) {
-        return grouped(codec);
+        return grouped(codec, false);
+    }
+
+    // Saves a trip through Kafka, and a stage's partitions. Off by default, since it changes a job's stages, and state
+    // does not move between those. Turn it on for a new operator that keeps the key. The gain is in
+    // journal/decisions/combining-and-chaining.md.
+    /**
+     * As {@link #byKey()}, but the next operator stays in this stage even behind another with state. They then share each call, so a
+     * record that either refuses takes effect in neither. A stage can have only one {@link KeyedFlow#process}, and a join always has a stage of its own.
+     */
+    public KeyedFlow<K, V> chained() {
+        return grouped(valueCodec, true);
+    }
+
+    /** As {@link #chained()}, for values that an operator has changed and that have to be stored. */
+    public KeyedFlow<K, V> chained(Codec<V> codec) {
+        return grouped(codec, true);
     }
 
     /** Writes each record under its key. */
@@ -150,9 +166,14 @@ public final class Flow<K, V> {
         return this;
     }
 
-    private KeyedFlow<K, V> grouped(@Nullable Codec<V> codec) {
+    private KeyedFlow<K, V> grouped(@Nullable Codec<V> codec, boolean chained) {
+        if (chained && !place.admitsState()) {
+            throw new IllegalArgumentException("no operator can be chained in stage "
+                    + place.stage().settings().name()
+                    + ", which is not partitioned by key or has an erasedBy(...); use byKey()");
+        }
         List<Feed<K, V>> feeds = List.of(new Feed<>(place.stage(), branches::add, late, true));
-        StagePlan<K, ?> home = place.admitsState() ? place.stage() : null;
+        Place<K> home = place.admitsState() && (chained || place.isAtSource()) ? place : null;
         return new KeyedFlow<>(new Route<>(place.pipeline(), feeds, home, place.keyCodec(), codec), false);
     }
 

@@ -226,7 +226,12 @@ public final class KeyedFlow<K, V> {
                 ? leadToErasable(name, operator, erasure)
                 : route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
         return new Flow<>(
-                new Place<>(route.pipeline(), stage, route.keyCodec(), false, false),
+                new Place<>(
+                        route.pipeline(),
+                        stage,
+                        route.keyCodec(),
+                        erasure == null,
+                        erasure == null ? route.depth() + 1 : 1),
                 results,
                 LateRecords.none(),
                 resultCodec);

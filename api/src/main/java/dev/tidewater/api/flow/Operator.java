@@ -31,6 +31,11 @@ interface Operator<K, V> extends Sink<K, V> {
     /** Is told the names of all the states that operators keep in its stage, and what else that stage has. */
     default void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {}
 
+    /** Its state, if partial aggregates can be merged into that. */
+    default Optional<Panes<V, ?>> panes() {
+        return Optional.empty();
+    }
+
     /** See {@link dev.tidewater.api.TimerFunction#successorOf}. */
     default Optional<Timer> successorOf(Timer skipped) {
         return Optional.empty();

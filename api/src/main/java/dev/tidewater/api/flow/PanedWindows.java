@@ -20,8 +20,7 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
     private final MapSpec<Long, A> byStart;
     private final String tag;
     private final Grid grid;
-    private final long paneMillis;
-    private final Aggregate<? super V, A> aggregate;
+    private final Panes<V, A> cells;
     private final BinaryOperator<A> merge;
     private final Sink<K, Windowed<K, A>> next;
 
@@ -29,8 +28,7 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
         this.byStart = new MapSpec<>(name.state("panes-" + grid.label()), Codecs.LONG, aggregate.codec());
         this.tag = name.tag("");
         this.grid = grid;
-        this.paneMillis = grid.pane();
-        this.aggregate = aggregate;
+        this.cells = new Panes<>(name, byStart, grid, aggregate);
         this.merge = aggregate.merge().orElseThrow();
         this.next = next;
     }
@@ -47,13 +45,12 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
 
     @Override
     public void accept(K key, V value, Context context) {
-        MapState<Long, A> panes = context.state(byStart);
-        long start = grid.floor(context.timestampMillis(), paneMillis);
-        A soFar = panes.get(start);
-        if (soFar == null) {
-            awaitWindow(grid.firstStart(start), context);
-        }
-        panes.put(start, aggregate.add(soFar, value));
+        cells.accept(value, context);
+    }
+
+    @Override
+    public Optional<Panes<V, ?>> panes() {
+        return Optional.of(cells);
     }
 
     @Override

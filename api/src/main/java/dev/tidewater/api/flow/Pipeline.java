@@ -110,7 +110,7 @@ public final class Pipeline {
         ToLongFunction<V> timeField = timeFieldOf(stage);
         LateRecords<V> late = new LateRecords<>(true, timeField != null, timeField);
         return new Flow<>(
-                new Place<>(this, stage, settings.keyCodec(), settings.admitsState(), true),
+                new Place<>(this, stage, settings.keyCodec(), settings.admitsState(), 0),
                 records,
                 late,
                 settings.valueCodec());

@@ -5,8 +5,12 @@ import dev.tidewater.api.Codec;
 /**
  * Where a flow's records are.
  *
- * @param admitsState whether an operator with state can go right here: the topic is partitioned by key, and the records have
- *     not come out of another such operator
- * @param isAtSource whether each record here comes of the very input record that the call is for
+ * @param admitsState whether the stage can keep more state by this key
+ * @param depth how many operators with state the records have passed in this stage
  */
-record Place<K>(Pipeline pipeline, StagePlan<K, ?> stage, Codec<K> keyCodec, boolean admitsState, boolean isAtSource) {}
+record Place<K>(Pipeline pipeline, StagePlan<K, ?> stage, Codec<K> keyCodec, boolean admitsState, int depth) {
+    /** Whether each record here comes of the very input record that the call is for. */
+    boolean isAtSource() {
+        return depth == 0;
+    }
+}

@@ -2,6 +2,7 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
@@ -16,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * How records reach an operator with state. No topic exists until the operator does, so that it can have the operator's
  * name, and so that re-keying both sides of a join is one hop and not two.
  *
- * @param home the stage that the records are in, if the operator can run there
+ * @param home where the records are, if the operator can run there
  */
 record Route<K, V>(
         Pipeline pipeline,
         List<Feed<K, V>> feeds,
-        @Nullable StagePlan<K, ?> home,
+        @Nullable Place<K> home,
         Codec<K> keyCodec,
         @Nullable Codec<V> valueCodec) {
 
@@ -87,6 +88,11 @@ record Route<K, V>(
         return feeds.stream().map(feed -> feed.stage().settings().name()).toList();
     }
 
+    /** See {@link Chain}. */
+    int depth() {
+        return home == null ? 0 : home.depth();
+    }
+
     /** Connects an operator, and returns the stage that it is in. */
     StagePlan<K, ?> leadTo(Name name, Operator<K, V> operator) {
         boolean isTimed = operator.needs().contains(Operator.Needs.EVENT_TIME);
@@ -95,10 +101,12 @@ record Route<K, V>(
             throw refusingLateRecords(name.text());
         }
         Sink<K, V> entry = isTimed ? onTime(name, latenessMillis, operator) : operator;
-        StagePlan<K, ?> stage = home == null ? hopTo(name, entry) : home;
-        stage.add(name, operator);
+        StagePlan<K, ?> stage = home == null ? hopTo(name, entry) : home.stage();
+        stage.add(name, operator, depth());
         if (home != null) {
-            feeds.forEach(feed -> feed.attach().accept(LateCall.checkedBy(entry)));
+            feeds.forEach(feed -> feed.attach().accept(LateCall.checkedBy(stage.entering(entry, depth()))));
+        } else {
+            operator.panes().ifPresent(stage::combineWith);
         }
         return stage;
     }
@@ -117,23 +125,27 @@ record Route<K, V>(
             senders.add(feed.stage());
         }
         StagePlan<K, V> stage = pipeline.addStage(Job.reading(topic), senders);
-        stage.input().add(entry);
+        stage.input().add(stage.entering(entry, 0));
         return stage;
     }
 
-    /** Sources send late events elsewhere. Only a timer that is set in the past, or a remedy that repeats results, can still make one. */
     private static <K, V> Sink<K, V> onTime(Name name, long latenessMillis, Sink<K, V> operator) {
         return (key, value, context) -> {
-            long millis = context.timestampMillis();
-            if (Math.abs(millis / Spans.MOST_TIMESTAMP) > 0) {
-                throw new BadRecordException("the timestamp " + millis + " is out of range for operator " + name);
-            }
-            if (context.timers().isLate(millis + latenessMillis)) {
-                throw new BadRecordException("a record for the time " + millis + " is late at operator " + name
-                        + "; either an operator's remedy has repeated it, and a skip with --all-late passes all such records,"
-                        + " or an earlier function has emitted it from a timer that was set in the past");
-            }
+            requireOnTime(name, latenessMillis, context);
             operator.accept(key, value, context);
         };
+    }
+
+    /** Sources send late events elsewhere. Only a timer that is set in the past, or a remedy that repeats results, can still make one. */
+    static void requireOnTime(Name name, long latenessMillis, Context context) {
+        long millis = context.timestampMillis();
+        if (!Spans.isInRange(millis)) {
+            throw new BadRecordException("the timestamp " + millis + " is out of range for operator " + name);
+        }
+        if (context.timers().isLate(millis + latenessMillis)) {
+            throw new BadRecordException("a record for the time " + millis + " is late at operator " + name
+                    + "; either an operator's remedy has repeated it, and a skip with --all-late passes all such records,"
+                    + " or an earlier function has emitted it from a timer that was set in the past");
+        }
     }
 }

@@ -7,6 +7,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** One cell and one timer for each window: tumbling windows, and sliding ones whose aggregates cannot merge. */
@@ -16,6 +17,7 @@ final class SeparateWindows<K, V, A> implements Operator<K, V> {
     private final Grid grid;
     private final Aggregate<? super V, A> aggregate;
     private final Sink<K, Windowed<K, A>> next;
+    private final Optional<Panes<V, ?>> panes;
 
     SeparateWindows(Name name, Grid grid, Aggregate<? super V, A> aggregate, Sink<K, Windowed<K, A>> next) {
         this.byStart = new MapSpec<>(name.state("windows-" + grid.label()), Codecs.LONG, aggregate.codec());
@@ -23,6 +25,15 @@ final class SeparateWindows<K, V, A> implements Operator<K, V> {
         this.grid = grid;
         this.aggregate = aggregate;
         this.next = next;
+        this.panes = grid.size() == grid.slide()
+                ? Optional.of(new Panes<>(name, byStart, grid, aggregate))
+                : Optional.empty();
+    }
+
+    /** A tumbling window is one pane. */
+    @Override
+    public Optional<Panes<V, ?>> panes() {
+        return panes;
     }
 
     @Override

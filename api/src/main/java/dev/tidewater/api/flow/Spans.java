@@ -10,6 +10,10 @@ final class Spans {
 
     private Spans() {}
 
+    static boolean isInRange(long timestampMillis) {
+        return timestampMillis / MOST_TIMESTAMP == 0;
+    }
+
     static long millis(String what, Duration span) {
         if (span.abs().compareTo(LONGEST) > 0 || span.toNanosPart() % 1_000_000 != 0) {
             throw new IllegalArgumentException(

@@ -9,6 +9,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ final class StagePlan<K, V> {
     private boolean passesLateOn;
     private boolean hasLateFunction;
     private boolean isTable;
+    private boolean hasChain;
     private boolean needsEveryRecord;
 
     StagePlan(Stage.Builder<K, V> builder, List<StagePlan<?, ?>> senders) {
@@ -118,12 +120,31 @@ final class StagePlan<K, V> {
         builder.lookingUp((TableLookup<K, V>) lookup);
     }
 
+    @SuppressWarnings("unchecked") // The stage was made for this operator, and reads its values.
+    void combineWith(Combiner<?, ?> combiner) {
+        builder.combiningWith((Combiner<V, ?>) combiner);
+    }
+
     private boolean needs(StagePlan<?, ?> other) {
         return equals(other)
                 || Stream.concat(senders.stream(), awaited.stream()).anyMatch(stage -> stage.needs(other));
     }
 
-    void add(Name name, Operator<K, ?> operator) {
+    /** Whether the stage has a {@link Chain} is known only once it is whole. */
+    <T> Sink<K, T> entering(Sink<K, T> operator, int depth) {
+        return (key, value, context) ->
+                operator.accept(key, value, hasChain ? Chain.forRecord(context, depth) : context);
+    }
+
+    void add(Name name, Operator<K, ?> operator, int depth) {
+        if (depth > 0 && !operator.needs().equals(Set.of(Operator.Needs.STATE))) {
+            if (settings().tableLookup() != null) {
+                throw new IllegalArgumentException(
+                        "operator " + name + " may use timers, so it cannot be chained to the join "
+                                + settings().name() + "; use byKey()");
+            }
+            hasChain = true;
+        }
         if (operator.needs().contains(Operator.Needs.WHOLE_CONTEXT)) {
             first(Operator.Needs.WHOLE_CONTEXT).ifPresent(other -> {
                 throw new IllegalArgumentException("the functions " + other.name() + " and " + name
@@ -147,6 +168,9 @@ final class StagePlan<K, V> {
             builder.acceptingCompaction();
         }
         operators.forEach(placed -> declareStatesOf(placed.operator()));
+        if (hasChain && operatorsStates.add(Chain.REACHED.name())) {
+            builder.keeping(Chain.REACHED);
+        }
         operators.forEach(placed -> placed.operator().standBeside(Set.copyOf(operatorsStates), settings()));
         Optional<Placed<K>> timed = first(Operator.Needs.EVENT_TIME);
         timed.map(Placed::name).ifPresent(this::requireEventTime);
@@ -155,14 +179,22 @@ final class StagePlan<K, V> {
             builder.onTimer(new TimerFunction<>() {
                 @Override
                 public void onTimer(K key, Timer timer, Context context) {
-                    dispatch(key, timer, context);
+                    // An upgrade may have removed the chain and left its operators' timers.
+                    if (!hasChain && !Name.isOperators(Chain.asSet(timer))) {
+                        dispatch(key, timer, context);
+                    } else if (!hasChain) {
+                        dispatch(key, Chain.asSet(timer), context);
+                    } else if (!Chain.fireIfOwn(timer, context)) {
+                        dispatch(key, Chain.asSet(timer), Chain.forTimer(context, timer));
+                    }
                 }
 
                 @Override
                 public Optional<Timer> successorOf(Timer skipped) {
-                    return operators.stream()
-                            .flatMap(placed -> placed.operator().successorOf(skipped).stream())
-                            .findFirst();
+                    return hasChain
+                            ? successorAmongOperators(Chain.asSet(skipped))
+                                    .map(next -> Chain.asStored(next, Chain.depthOf(skipped)))
+                            : successorAmongOperators(skipped);
                 }
             });
         }
@@ -179,6 +211,12 @@ final class StagePlan<K, V> {
             }
             builder.keeping(state);
         }
+    }
+
+    private Optional<Timer> successorAmongOperators(Timer skipped) {
+        return operators.stream()
+                .flatMap(placed -> placed.operator().successorOf(skipped).stream())
+                .findFirst();
     }
 
     /** A timer that matches no operator was left by one that an upgrade removed. */

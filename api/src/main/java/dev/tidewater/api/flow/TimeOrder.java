@@ -122,6 +122,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
+    public Optional<Panes<V, ?>> panes() {
+        return operator.panes().map(Panes::uncombined);
+    }
+
+    @Override
     public Set<Needs> needs() {
         return needs;
     }

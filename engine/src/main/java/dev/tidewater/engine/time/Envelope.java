@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,9 +19,10 @@ import java.util.List;
  * 2, any number of (partition, from, until, watermark)
  * 3, timestamp, {@link SourceTime}, the job's value
  * 4, any number of (partition, from, hashes after until, progress)
+ * 5, timestamp, a {@link PartialAggregate}
  * </pre>
  *
- * <p>The last two are only in topics on the way to a join. Marks of progress are frequent, so they are varints, and each time is
+ * <p>Kinds 3 and 4 are only in topics on the way to a join. Marks of progress are frequent, so they are varints, and each time is
  * written as the bits in which it differs from the one before.
  */
 public final class Envelope {
@@ -31,13 +33,24 @@ public final class Envelope {
     private static final byte MARKS = 2;
     private static final byte SOURCED_EVENT = 3;
     private static final byte PROGRESS = 4;
+    private static final byte PARTIAL = 5;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private Envelope() {}
 
     public static byte[] ofEvent(long timestampMillis, byte[] value) {
+        return stamped(EVENT, timestampMillis, value);
+    }
+
+    public static byte[] ofPartial(long timestampMillis, PartialAggregate partial) {
+        ByteWriter out = new ByteWriter(64 + partial.bytes().length);
+        out.writeSized(partial.state().getBytes(StandardCharsets.UTF_8)).writeSized(partial.bytes());
+        return stamped(PARTIAL, timestampMillis, out.toArray());
+    }
+
+    private static byte[] stamped(byte kind, long timestampMillis, byte[] value) {
         return ByteBuffer.allocate(HEADER_BYTES + value.length)
-                .put(EVENT)
+                .put(kind)
                 .putLong(timestampMillis)
                 .put(value)
                 .array();
@@ -82,12 +95,32 @@ public final class Envelope {
 
     /** What comes before the job's value, or 0 if the record holds none. */
     public static int headerBytes(Records records, int index) {
-        int length = records.valueLengths()[index];
-        if (length >= HEADER_BYTES && kindOf(records, index) == EVENT) {
+        return headerBytes(records.data(), records.valueStarts()[index], records.valueLengths()[index]);
+    }
+
+    public static int headerBytes(byte[] value) {
+        return headerBytes(value, 0, value.length);
+    }
+
+    private static int headerBytes(byte[] bytes, int start, int length) {
+        if (length >= HEADER_BYTES && (bytes[start] == EVENT || bytes[start] == PARTIAL)) {
             return HEADER_BYTES;
         }
         int sourced = HEADER_BYTES + SourceTime.BYTES;
-        return length >= sourced && kindOf(records, index) == SOURCED_EVENT ? sourced : 0;
+        return length >= sourced && bytes[start] == SOURCED_EVENT ? sourced : 0;
+    }
+
+    /** Such a record counts as an event, but the job's codec cannot read it. */
+    public static boolean holdsPartial(Records records, int index) {
+        return holdsEvent(records, index) && kindOf(records, index) == PARTIAL;
+    }
+
+    public static PartialAggregate partialOf(Records records, int index) {
+        ByteReader in = new ByteReader(
+                records.data(),
+                records.valueStarts()[index] + HEADER_BYTES,
+                records.valueLengths()[index] - HEADER_BYTES);
+        return new PartialAggregate(new String(in.readSized(), StandardCharsets.UTF_8), in.readSized());
     }
 
     public static SourceTime sourceOf(Records records, int index) {
@@ -105,6 +138,10 @@ public final class Envelope {
 
     public static boolean holdsMarks(Records records, int index) {
         return records.valueLengths()[index] % MARK_BYTES == 1 && kindOf(records, index) == MARKS;
+    }
+
+    public static long timestampOf(byte[] value) {
+        return ByteBuffer.wrap(value).getLong(1);
     }
 
     public static long timestampOf(Records records, int index) {

@@ -54,7 +54,7 @@ final class WatermarkEmitter {
 
         long of(RangeProcessor range) {
             if (this == WATERMARK) {
-                return range.isLoadingVersions() ? WatermarkRule.NONE : range.firedThrough();
+                return range.isLoadingVersions() ? WatermarkRule.NONE : range.nextMark();
             }
             return Objects.requireNonNull(range.progress()).deliveredMillis();
         }

@@ -123,7 +123,7 @@ public final class InputSampler implements Supplier<InputSample> {
                 return;
             }
             for (int i = 0; i < records.count() && records.offsets()[i] < until; i++) {
-                if (isInternal && !Envelope.holdsEvent(records, i)) {
+                if (isInternal && (!Envelope.holdsEvent(records, i) || Envelope.holdsPartial(records, i))) {
                     continue;
                 }
                 int envelope = isInternal ? Envelope.headerBytes(records, i) : 0;

@@ -21,6 +21,8 @@ enum SimulatedJob {
     WHOLE_RECORDS(MirrorSimulation::new),
     /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */
     WORKING_SETS(LedgerSimulation::ofWorkingSets),
+    /** Windows are chained in one stage, and their records are combined on the way to others. */
+    ROLLUPS(RollupSimulation::new),
     /** Four stages, with timers, windows and re-keying. */
     ALARMS(AlarmSimulation::new),
     /** The same on workers whose clocks keep stepping back, each time by too little for the brokers' time to overrule them. */

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One entry in {@code planted-bugs/}: edits to one class of the engine, and what must notice them.
+ * One entry in {@code planted-bugs/}: edits to one class of the engine or of the operators, and what must notice them.
  *
  * @param checker the class that must object in some seed of the job, or a scripted test as {@code SomeTest.someMethod}
  */
@@ -87,9 +87,9 @@ record PlantedBug(String name, String className, String checker, SimulatedJob jo
     }
 
     /** Leaves the edited source and its classes in a directory, which can then go first on a class path. */
-    void plant(Path engineSources, Path directory) throws IOException {
+    void plant(Path home, Path directory) throws IOException {
         Path copy = Files.createDirectories(directory).resolve(className + ".java");
-        Files.writeString(copy, applyTo(Files.readString(find(engineSources))));
+        Files.writeString(copy, applyTo(Files.readString(find(home))));
         StringWriter errors = new StringWriter();
         PrintWriter out = new PrintWriter(errors);
         String classPath = System.getProperty("java.class.path");
@@ -114,8 +114,10 @@ record PlantedBug(String name, String className, String checker, SimulatedJob jo
         return edited;
     }
 
-    private Path find(Path engineSources) throws IOException {
-        try (Stream<Path> files = Files.walk(engineSources)) {
+    private Path find(Path home) throws IOException {
+        try (Stream<Path> files = Stream.concat(
+                Files.walk(home.resolve("engine/src/main/java")),
+                Files.walk(home.resolve("api/src/main/java/dev/tidewater/api/flow")))) {
             List<Path> found =
                     files.filter(file -> file.endsWith(className + ".java")).toList();
             if (found.size() != 1) {

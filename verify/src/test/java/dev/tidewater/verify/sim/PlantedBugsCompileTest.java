@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Finds the planted bugs that an edit to the engine has outdated, without running a seed. {@code -Dbugs=REGEX} picks some by name. */
 class PlantedBugsCompileTest {
-    private static final Path ENGINE = Path.of("../engine/src/main/java");
+    private static final Path HOME = Path.of("..");
 
     @TestFactory
     Stream<DynamicTest> eachBugAppliesAndCompiles(@TempDir Path directory) throws IOException {
@@ -21,7 +21,6 @@ class PlantedBugsCompileTest {
                 .filter(bug -> bug.name().matches(System.getProperty("bugs", ".*")))
                 .toList();
         assertThat(bugs).extracting(PlantedBug::name).isNotEmpty().doesNotHaveDuplicates();
-        return bugs.stream()
-                .map(bug -> dynamicTest(bug.name(), () -> bug.plant(ENGINE, directory.resolve(bug.name()))));
+        return bugs.stream().map(bug -> dynamicTest(bug.name(), () -> bug.plant(HOME, directory.resolve(bug.name()))));
     }
 }

@@ -107,7 +107,7 @@ class PlantedBugsIT {
 
     private static Path plant(PlantedBug bug) throws IOException {
         Path directory = newDirectory(bug);
-        bug.plant(HOME.resolve("engine/src/main/java"), directory);
+        bug.plant(HOME, directory);
         return directory;
     }
 

@@ -75,6 +75,12 @@ class SimulationTest {
     }
 
     @Test
+    void chainedWindowsAndCombinedRecordsCountEachEventOnce() {
+        assertThat(Campaign.run(SimulatedJob.ROLLUPS, 1, 30, CORES, _ -> {}).failures())
+                .isEmpty();
+    }
+
+    @Test
     void headersAndTombstonesComeOnceAndInTheirKeysOrder() {
         Campaign campaign = Campaign.run(SimulatedJob.WHOLE_RECORDS, 1, 50, CORES, _ -> {});
 

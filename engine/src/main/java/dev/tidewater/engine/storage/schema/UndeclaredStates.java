@@ -153,6 +153,12 @@ public final class UndeclaredStates {
                     .toList();
         }
 
+        /** Whether an operator has let this code do without a state that earlier code declared. */
+        public boolean isAbandoned(String state) {
+            List<String> abandoned = code.schema().abandoned();
+            return abandoned.contains(state) || abandoned.contains(stage + ":" + state);
+        }
+
         /** The notes that no commit has yet. */
         public List<StateNote> drain() {
             List<StateNote> notes = List.copyOf(added);

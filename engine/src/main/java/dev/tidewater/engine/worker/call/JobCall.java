@@ -548,6 +548,11 @@ public final class JobCall<K, V> implements Context {
 
     /** Returns false if the event is late. */
     private boolean callFunction(Records batch) throws Exception {
+        if (stage.isInternal() && Envelope.holdsPartial(batch, index)) {
+            timestampMillis = Envelope.timestampOf(batch, index);
+            Envelope.partialOf(batch, index).mergeInto(stage, this, Objects.requireNonNull(undeclared)::isAbandoned);
+            return true;
+        }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
         EventTime<V> time = stage.eventTime();

@@ -62,6 +62,7 @@ public final class CommitDraft {
     private final boolean readsByAnotherHash;
     private final String writer;
     private final FeatureGate features;
+    private final CombinedRecords combined;
     private @Nullable Consumer<Partition> onWrite;
     private Predicate<Partition> isFull = _ -> false;
     private long number = 1;
@@ -72,6 +73,7 @@ public final class CommitDraft {
         this.writer = ResultIds.writerOf(producerId, layout.instance());
         this.features = features;
         this.outputs = job.outputs();
+        this.combined = new CombinedRecords(job, this, features);
         this.readsByAnotherHash =
                 job.stages().stream().anyMatch(stage -> !stage.partitioner().equals(Partitioner.MURMUR2));
         for (JobTopology.Topic topic : layout.outputs()) {
@@ -149,7 +151,19 @@ public final class CommitDraft {
     }
 
     long bytes() {
-        return bytes;
+        return bytes + combined.bytes();
+    }
+
+    public CombinedRecords combined() {
+        return combined;
+    }
+
+    void addReleased(Emitted.Encoded record) {
+        var _ = add(record.output(), record.key(), record.value(), -1);
+    }
+
+    boolean watchesWrites() {
+        return onWrite != null;
     }
 
     void grow(int moreBytes) {
@@ -216,6 +230,7 @@ public final class CommitDraft {
     /** For a record that is sent again now and then, so that a partition which is full can do without it. */
     public void addToPartitions(String topicName, int from, int until, byte[] value) {
         Topic topic = topic(topicName);
+        combined.release(output -> topicOfOutput.get(output).id() == topic.id());
         for (int partition = from; partition < until; partition++) {
             OutputBuffer buffer = topic.buffers()[partition];
             if (buffer == null || !isFull.test(buffer.partition())) {
@@ -230,6 +245,7 @@ public final class CommitDraft {
 
     /** Takes the outputs, and becomes the draft of the next commit. */
     List<OutputBatch> seal() {
+        combined.release(_ -> true);
         for (int index = 0; index < held.size(); index++) {
             settle(FIRST_HELD - index);
         }

@@ -29,9 +29,11 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.call.Emitted;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.commit.ChangedCells;
+import dev.tidewater.engine.worker.commit.CombinedRecords;
 import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;
@@ -105,6 +107,8 @@ public final class RangeProcessor {
 
     /** The highest that its calls have seen in a commit that counts. With several sources, a checkpoint's can be higher. */
     private long countedWatermark;
+    /** No mark of this or an earlier epoch has been higher, except for keys that are ahead of the rest of a joined range. */
+    private long markedThrough;
 
     RangeProcessor(
             TaskContext workshop,
@@ -124,6 +128,7 @@ public final class RangeProcessor {
         this.stageMeter = sampler.meterOf(call.stage().name());
         this.home = home;
         this.countedWatermark = start.watermark();
+        this.markedThrough = start.watermark();
         this.input = input;
         this.state = state;
         this.cache = state.cache();
@@ -325,6 +330,13 @@ public final class RangeProcessor {
                 timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark()));
     }
 
+    /** As {@link #firedThrough}, for a mark that may be sent. */
+    public long nextMark() {
+        long mark = firedThrough();
+        markedThrough = Math.max(markedThrough, mark);
+        return mark;
+    }
+
     /** Marks of earlier stages that are lower than this would make no difference to its timers. */
     public long awaitedMark() {
         boolean readsMarks =
@@ -524,10 +536,10 @@ public final class RangeProcessor {
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
-                yield accept(key);
+                yield accept(key, null);
             }
             case Outcome.Waits _ -> false;
-            case Outcome.Late _ -> rejectsOfHead().addLate(records, index, input.watermark()) && accept(key);
+            case Outcome.Late _ -> rejectsOfHead().addLate(records, index, input.watermark()) && accept(key, null);
             case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
             case Outcome.Rejected(String reason) ->
                 reject(
@@ -609,7 +621,7 @@ public final class RangeProcessor {
             case Outcome.Done _, Outcome.Late _ -> {
                 // First, since the call may have set the same timer again.
                 own.onFired(key, due.get());
-                accept(key);
+                accept(key, due.get());
             }
             case Outcome.Waits _ -> {
                 return false;
@@ -626,7 +638,7 @@ public final class RangeProcessor {
                             null);
                 }
                 own.onFired(key, due.get());
-                held.ifPresent(_ -> accept(key));
+                held.ifPresent(_ -> accept(key, due.get()));
             }
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
@@ -659,13 +671,27 @@ public final class RangeProcessor {
         return true;
     }
 
-    private boolean accept(CachedKey key) {
+    /** The head's records, less those that the draft holds back to combine them. */
+    private List<Emitted> uncombined(CachedKey key, @Nullable KeyedTimer timer) {
+        List<Emitted> emitted = window.headCall().emitted();
+        CombinedRecords combined = workshop.draft().combined();
+        if (!combined.isActive() || emitted.isEmpty()) {
+            return emitted;
+        }
+        int partition =
+                timer == null ? input.headBatch().partition() : sealed.range().partition();
+        long offset = timer == null ? input.headBatch().records().offsets()[input.headIndex()] : 0;
+        long marked = Math.max(markedThrough, keys.leastWatermarkOf(key));
+        return combined.holdBack(emitted, new EmittingCall(workshop.running(), partition, offset, timer, marked));
+    }
+
+    private boolean accept(CachedKey key, @Nullable KeyedTimer timer) {
         CommitDraft draft = workshop.draft();
         long commit = draft.number();
         JobCall<?, ?> done = window.headCall();
         int group = changes.add(key, done.writes());
         tally.draftMetrics.add(done.metrics());
-        long upsert = draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit));
+        long upsert = draft.addOutputs(key.bytes(), uncombined(key, timer), key.upsertPosition(commit));
         // Only a write of this commit keeps the key in the cache, and nothing else knows of an upsert that is held for
         // it.
         key.mark(commit, group, group >= 0 || key.isHolding() ? upsert : draft.settle(upsert));
