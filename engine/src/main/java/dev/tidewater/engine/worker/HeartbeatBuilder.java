@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -111,9 +112,16 @@ final class HeartbeatBuilder {
         long unpublishedNanos = workshop.committer().unpublishedNanos();
         return ranges.stream()
                 .flatMap(range -> range.whileOpen().stream())
-                .mapToLong(range -> Math.max(range.oldestEventNanos(now) + unpublishedNanos, range.unreadNanos(now)))
+                .mapToLong(range ->
+                        Math.max(inTurn(range.oldestEventNanos(now), unpublishedNanos), range.unreadNanos(now)))
                 .max()
                 .orElse(0);
+    }
+
+    /** An event waits for its commit, and then to be published. If both waits are long, they are one stall that is seen twice. */
+    private long inTurn(long firstNanos, long secondNanos) {
+        long shortNanos = facilities.settings().heartbeatInterval().toNanos();
+        return Math.min(firstNanos + secondNanos, Math.max(firstNanos, secondNanos) + shortNanos);
     }
 
     private long behindMillis() {
@@ -139,7 +147,11 @@ final class HeartbeatBuilder {
                 committer.recoveryPoint(),
                 released,
                 ranges.stream()
-                        .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
+                        .flatMap(range ->
+                                range
+                                        .status()
+                                        .map(status -> status.waitingFor(waitOf(range, status.waitsFor())))
+                                        .stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities
@@ -191,11 +203,10 @@ final class HeartbeatBuilder {
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
-    private RangeStatus withWait(RangeTask range, RangeStatus status) {
-        return status.waitingFor(status.waitsFor()
-                .map(own -> workshop.committer()
-                        .waitsFor(range.epoch())
-                        .or(() -> snapshots.waitOf(range))
-                        .orElse(cuts.waitOf(range).orElse(own))));
+    Optional<Wait> waitOf(RangeTask range, Optional<Wait> next) {
+        return next.map(own -> workshop.committer()
+                .waitsFor(range.epoch())
+                .or(() -> snapshots.waitOf(range))
+                .orElse(cuts.waitOf(range).orElse(own)));
     }
 }
