@@ -1,12 +1,7 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.document.ResetInput;
-import java.util.Optional;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -15,10 +10,7 @@ import picocli.CommandLine.Option;
             "Goes on with an input that was created again or lost records, and keeps all state.",
             "It changes only the partitions that are blocked for that reason."
         })
-final class ResetInputCommand implements Callable<Integer> {
-    @Option(names = "--stage", paramLabel = "STAGE", description = "The stage that reads it, if the job has several.")
-    private @Nullable String stage;
-
+final class ResetInputCommand extends InputCommand {
     @Option(
             names = "--to",
             required = true,
@@ -26,15 +18,8 @@ final class ResetInputCommand implements Callable<Integer> {
             description = "earliest, latest, or offsets by partition such as 0=120,3=75.")
     private String to;
 
-    @ArgGroup(multiplicity = "1")
-    private Target target;
-
-    @Mixin
-    private Confirmation confirmation;
-
     @Override
     public Integer call() {
-        return confirmation.send(
-                target, ResetInput.PATH, new ResetInput(Optional.ofNullable(stage), to, confirmation.given()));
+        return confirmation.send(target, ResetInput.PATH, new ResetInput(stage(), to, confirmation.given()));
     }
 }
