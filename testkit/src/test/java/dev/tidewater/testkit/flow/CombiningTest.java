@@ -73,7 +73,7 @@ class CombiningTest {
                 Disruption.NONE,
                 pipeline ->
                         window(Rig.byLetter(left(pipeline).byKey().process("alarms", new Alarms())), TUMBLING, joined));
-        rig.send("left", "k", "a50", 40)
+        rig.send("left", "k", "a25", 40).send("left", "k", "a50", 40)
                 .send("left", "k", "a51", 40)
                 .send("left", "k", "a52", 40)
                 .watermark(30);
@@ -83,7 +83,7 @@ class CombiningTest {
             rig.watermark(99);
         });
 
-        assertThat(rig.results()).containsExactly("a 0=a50a51a52");
+        assertThat(rig.results()).containsExactly("a 0=a25a50a51a52");
         assertThat(rig.harness.takeRejects("bad")).hasSize(3);
         assertThat(merges).hasValue(1);
     }

@@ -1,5 +1,8 @@
 package dev.tidewater.verify.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -38,7 +41,7 @@ class StagesInAGrowTest {
 
     @Test
     void aGrowHoldsUpNoEventForLong() {
-        if (System.getProperty("tr") == null) Trace.silence();
+        Trace.silence();
         cluster.kafka().observe((partition, _, record) -> {
             if (partition.topic().equals(SENT.topic())) {
                 latencies.accept(nowMillis() - Codecs.LONG.decode(record.value(), 0, Long.BYTES));
@@ -52,10 +55,14 @@ class StagesInAGrowTest {
         sendFor(5_000);
         LongSummaryStatistics calm = sendFor(3_000);
 
-        operator.client().command(new Command.Rescale(3), v -> System.out.println("ZZ " + v));
-        System.out.println("ZZ " + calm);
-        for (int i = 0; i < 20; i++) System.out.println("ZZ " + sendFor(50));
-    }
+List<Result<?>> verdicts = new ArrayList<>();
+operator.client().command(new Command.Rescale(3), verdicts::add);
+LongSummaryStatistics growing = sendFor(3_000);
+
+assertThat(verdicts).singleElement().isInstanceOf(Result.Ok.class);
+assertThat(growing.getCount()).isGreaterThan(2_900);
+assertThat(growing.getMax() - calm.getMax()).isLessThan(100);
+}
 
     private static Job job() {
         Pipeline pipeline = new Pipeline();

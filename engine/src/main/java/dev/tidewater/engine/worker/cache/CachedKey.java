@@ -99,9 +99,16 @@ public final class CachedKey {
     public void setRetained(boolean isRetained) {
         retained = isRetained;
         if (!isRetained) {
-            dropBulk();
-        }
-    }
+dropBulk();
+listIfOpen();
+}
+}
+
+/** Thousands of keys can have calls waiting, and each step would otherwise look at them all. Returns whether this is one. */
+boolean unlistWhileRetained() {
+isListedAsOpen &= !retained;
+return retained;
+}
 
     void dropBulk() {
         if (bulk != null) {
@@ -161,12 +168,16 @@ public final class CachedKey {
             pages = flat == null ? new RecentCells(1) : FlatPages.open(flat, share.memory.editor.names);
             share.account(pages.footprint());
         }
-        if (!isListedAsOpen && isFew(pages)) {
-            isListedAsOpen = true;
-            share.onOpened(this);
-        }
-        return pages;
-    }
+        listIfOpen();
+return pages;
+}
+
+private void listIfOpen() {
+if (!isListedAsOpen && pages != null && isFew(pages)) {
+isListedAsOpen = true;
+share.onOpened(this);
+}
+}
 
     /** Something to read its pages from, for a pass over many keys that should leave them flat. */
     CachedKey forReading() {

@@ -72,7 +72,10 @@ final class Evictor {
         int flattened = 0;
         for (int left = Math.min(share.openKeys.size(), maxKeys); left > 0; left--) {
             CachedKey key = share.openKeys.removeFirst();
-            if (key.isInUse()) {
+            if (key.unlistWhileRetained()) {
+continue;
+}
+if (key.isInUse()) {
                 share.openKeys.add(key);
                 continue;
             }

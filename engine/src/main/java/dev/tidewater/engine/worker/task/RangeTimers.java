@@ -174,8 +174,9 @@ final class RangeTimers {
         }
         writes.clear();
         writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
-        addWrites(grain);
         TimerQueue agenda = agendaOf(timer.domain());
+agenda.beforeWrite(grain, name);
+addWrites(grain);
         if (set) {
             agenda.onSet(grain, name, hold);
         } else {

@@ -80,7 +80,12 @@ public final class TimerQueue {
         }
     }
 
-    public void onSet(int grain, byte[] name, Optional<TimerHold> hold) {
+    /** See {@link KeyGroupTimers#restorePageFor}. */
+public void beforeWrite(int grain, byte[] name) {
+grains[grain - firstGrain].restorePageFor(name);
+}
+
+public void onSet(int grain, byte[] name, Optional<TimerHold> hold) {
         if (grains[grain - firstGrain].onSet(name, hold)) {
             reorder(grain - firstGrain);
         }
