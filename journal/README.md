@@ -40,6 +40,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Timers that move with their range](decisions/timers.md)
 - [Watermarks, and stages](decisions/watermarks.md)
 - [Windows, joins and time to live](decisions/windows-and-joins.md)
+- [Combining and chaining](decisions/combining-and-chaining.md)
 - [Savepoints](decisions/savepoints.md), and [upgrades](decisions/upgrades.md)
 - [Changing a running job's graph](decisions/changing-the-graph.md)
 - [Importing state](decisions/bulk-import.md)

@@ -23,7 +23,8 @@ public final class ChainedCounts implements JobProvider {
     public Job job(Parameters parameters) {
         Windows seconds = Windows.tumbling(Duration.ofSeconds(1));
         Pipeline pipeline = new Pipeline();
-        pipeline.from(Job.reading("events", Codecs.STRING, Codecs.LONG).eventTime(EventTime.of(Long::longValue, Duration.ZERO).lateTo("late")))
+        pipeline.from(Job.reading("events", Codecs.STRING, Codecs.LONG)
+                        .eventTime(EventTime.of(Long::longValue, Duration.ZERO).lateTo("late")))
                 .byKey()
                 .window(Windows.tumbling(Duration.ofMillis(100)))
                 .aggregate("tenths", Aggregate.count())

@@ -26,7 +26,14 @@ class ChainedCountsIT {
     void chainedWindowsAndCombinedRecordsOutlastARescaleAndAKill() throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             Path jar = JobJar.write(directory.resolve("job.jar"), ChainedCounts.class);
-            cluster.upCold("--jar=" + jar, "--workers=1", "--spares=1", "--partitions=2", "--unflushed", "--worker-heap=256m").succeeds();
+            cluster.upCold(
+                            "--jar=" + jar,
+                            "--workers=1",
+                            "--spares=1",
+                            "--partitions=2",
+                            "--unflushed",
+                            "--worker-heap=256m")
+                    .succeeds();
             StockKafka kafka = new StockKafka(cluster.status().bootstrap());
 
             sendUntil(3_550, kafka);
@@ -46,14 +53,18 @@ class ChainedCountsIT {
     private void sendUntil(long endMillis, StockKafka kafka) {
         try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
             for (; millis < endMillis; millis++) {
-                var _ = producer.send(new ProducerRecord<>("events", Codecs.STRING.encode("k" + millis % KEYS), Codecs.LONG.encode(millis)));
+                var _ = producer.send(new ProducerRecord<>(
+                        "events", Codecs.STRING.encode("k" + millis % KEYS), Codecs.LONG.encode(millis)));
             }
         }
     }
 
     private static void awaitSeconds(int seconds, StockKafka kafka) {
-        await().atMost(Run.PATIENCE).untilAsserted(() -> assertThat(kafka.read("counts"))
-                .map(record -> new String(record.value(), UTF_8))
-                .isEqualTo(IntStream.range(0, seconds).mapToObj(second -> second * 1_000 + "=1000").toList()));
+        await().atMost(Run.PATIENCE)
+                .untilAsserted(() -> assertThat(kafka.read("counts"))
+                        .map(record -> new String(record.value(), UTF_8))
+                        .isEqualTo(IntStream.range(0, seconds)
+                                .mapToObj(second -> second * 1_000 + "=1000")
+                                .toList()));
     }
 }

@@ -73,7 +73,8 @@ class CombiningTest {
                 Disruption.NONE,
                 pipeline ->
                         window(Rig.byLetter(left(pipeline).byKey().process("alarms", new Alarms())), TUMBLING, joined));
-        rig.send("left", "k", "a25", 40).send("left", "k", "a50", 40)
+        rig.send("left", "k", "a25", 40)
+                .send("left", "k", "a50", 40)
                 .send("left", "k", "a51", 40)
                 .send("left", "k", "a52", 40)
                 .watermark(30);

@@ -1,8 +1,7 @@
 package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import dev.tidewater.engine.port.Result;
+
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -15,6 +14,7 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -24,6 +24,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -55,14 +56,14 @@ class StagesInAGrowTest {
         sendFor(5_000);
         LongSummaryStatistics calm = sendFor(3_000);
 
-List<Result<?>> verdicts = new ArrayList<>();
-operator.client().command(new Command.Rescale(3), verdicts::add);
-LongSummaryStatistics growing = sendFor(3_000);
+        List<Result<?>> verdicts = new ArrayList<>();
+        operator.client().command(new Command.Rescale(3), verdicts::add);
+        LongSummaryStatistics growing = sendFor(3_000);
 
-assertThat(verdicts).singleElement().isInstanceOf(Result.Ok.class);
-assertThat(growing.getCount()).isGreaterThan(2_900);
-assertThat(growing.getMax() - calm.getMax()).isLessThan(100);
-}
+        assertThat(verdicts).singleElement().isInstanceOf(Result.Ok.class);
+        assertThat(growing.getCount()).isGreaterThan(2_900);
+        assertThat(growing.getMax() - calm.getMax()).isLessThan(100);
+    }
 
     private static Job job() {
         Pipeline pipeline = new Pipeline();

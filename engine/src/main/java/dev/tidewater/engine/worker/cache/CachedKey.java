@@ -99,16 +99,16 @@ public final class CachedKey {
     public void setRetained(boolean isRetained) {
         retained = isRetained;
         if (!isRetained) {
-dropBulk();
-listIfOpen();
-}
-}
+            dropBulk();
+            listIfOpen();
+        }
+    }
 
-/** Thousands of keys can have calls waiting, and each step would otherwise look at them all. Returns whether this is one. */
-boolean unlistWhileRetained() {
-isListedAsOpen &= !retained;
-return retained;
-}
+    /** Thousands of keys can have calls waiting, and each step would otherwise look at them all. Returns whether this is one. */
+    boolean unlistWhileRetained() {
+        isListedAsOpen &= !retained;
+        return retained;
+    }
 
     void dropBulk() {
         if (bulk != null) {
@@ -169,15 +169,15 @@ return retained;
             share.account(pages.footprint());
         }
         listIfOpen();
-return pages;
-}
+        return pages;
+    }
 
-private void listIfOpen() {
-if (!isListedAsOpen && pages != null && isFew(pages)) {
-isListedAsOpen = true;
-share.onOpened(this);
-}
-}
+    private void listIfOpen() {
+        if (!isListedAsOpen && pages != null && isFew(pages)) {
+            isListedAsOpen = true;
+            share.onOpened(this);
+        }
+    }
 
     /** Something to read its pages from, for a pass over many keys that should leave them flat. */
     CachedKey forReading() {

@@ -73,9 +73,9 @@ final class Evictor {
         for (int left = Math.min(share.openKeys.size(), maxKeys); left > 0; left--) {
             CachedKey key = share.openKeys.removeFirst();
             if (key.unlistWhileRetained()) {
-continue;
-}
-if (key.isInUse()) {
+                continue;
+            }
+            if (key.isInUse()) {
                 share.openKeys.add(key);
                 continue;
             }

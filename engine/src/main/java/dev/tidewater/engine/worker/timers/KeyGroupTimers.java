@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.timers;
 
-import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -35,7 +35,7 @@ final class KeyGroupTimers {
     private static final int MOST_NEAR_BYTES = MOST_NEAR * CellNames.USUAL_BYTES;
 
     private static final int READ_BYTES = 512;
-private static final byte[] NO_HOLD = {};
+    private static final byte[] NO_HOLD = {};
 
     /** A new owner waits for the first load of every grain, and a small cache drops what is not needed soon. */
     private static final int MIN_LOAD_BYTES = 2 << 10;
@@ -49,7 +49,7 @@ private static final byte[] NO_HOLD = {};
     private final RangeCache cache;
     private final byte[] key;
     private final byte[] start;
-private final byte[] end;
+    private final byte[] end;
     private final List<byte[]> near = new ArrayList<>();
 
     /** Of those that are near. */
@@ -76,7 +76,7 @@ private final byte[] end;
         this.cache = cache;
         this.key = KeyGroups.keyOf(grain);
         this.start = KeyedTimer.boundBefore(domain);
-this.horizon = start;
+        this.horizon = start;
         this.end = CellNames.endOfState(horizon);
     }
 
@@ -173,28 +173,28 @@ this.horizon = start;
     }
 
     /**
- * Gives the cache the near timers again, if it has no page for one that is about to be written. Each such write would otherwise get a
- * page to itself, which takes several times the memory of a cell and must stay until a flush.
- */
-void restorePageFor(byte[] name) {
-if (CellNames.compare(name, horizon) >= 0 || near.size() > 2 * MOST_NEAR) {
-return;
-}
-CachedKey cached = cache.key(key);
-if (cache.knows(cached, LoadedPages.NONE, new PageQuery(key, name, horizon, 1))) {
-return;
-}
-CellWriter cells = new CellWriter();
-for (byte[] timer : near) {
-if (timer.length > CellNames.USUAL_BYTES || holds.containsKey(timer)) {
-return;
-}
-cells.add(timer, timer.length, NO_HOLD, 0, 0);
-}
-cache.fillGaps(cached, new Page(start, horizon, cells.toArray()));
-}
+     * Gives the cache the near timers again, if it has no page for one that is about to be written. Each such write would otherwise get a
+     * page to itself, which takes several times the memory of a cell and must stay until a flush.
+     */
+    void restorePageFor(byte[] name) {
+        if (CellNames.compare(name, horizon) >= 0 || near.size() > 2 * MOST_NEAR) {
+            return;
+        }
+        CachedKey cached = cache.key(key);
+        if (cache.knows(cached, LoadedPages.NONE, new PageQuery(key, name, horizon, 1))) {
+            return;
+        }
+        CellWriter cells = new CellWriter();
+        for (byte[] timer : near) {
+            if (timer.length > CellNames.USUAL_BYTES || holds.containsKey(timer)) {
+                return;
+            }
+            cells.add(timer, timer.length, NO_HOLD, 0, 0);
+        }
+        cache.fillGaps(cached, new Page(start, horizon, cells.toArray()));
+    }
 
-/** Moves the horizon on until it has passed so many timers that are not shown yet. If that needs a load, it goes on after that. */
+    /** Moves the horizon on until it has passed so many timers that are not shown yet. If that needs a load, it goes on after that. */
     void readOn(int timers, Runnable onLoaded) {
         while (unshownCount() < timers && unshownBytes + droppedBytes <= MOST_NEAR_BYTES && !isAtEnd()) {
             CachedKey cached = cache.key(key);
