@@ -163,11 +163,6 @@ public final class RangeCache {
         evictor.spareWrites(spare);
     }
 
-    /** Takes from a page, which must be up to date, what it lacks. */
-    public void fillGaps(CachedKey key, Page page) {
-        account(memory.editor.fillGaps(key, page, true, new ArrayList<>()));
-    }
-
     /** Takes pages that the previous owner had in memory. */
     public void inherit(PackedKey inherited) {
         int hash = Keys.hash(inherited.key());

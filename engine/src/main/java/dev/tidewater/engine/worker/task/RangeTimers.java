@@ -174,9 +174,8 @@ final class RangeTimers {
         }
         writes.clear();
         writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
-        TimerQueue agenda = agendaOf(timer.domain());
-        agenda.beforeWrite(grain, name);
         addWrites(grain);
+        TimerQueue agenda = agendaOf(timer.domain());
         if (set) {
             agenda.onSet(grain, name, hold);
         } else {

@@ -4,7 +4,6 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
-import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -35,7 +34,6 @@ final class KeyGroupTimers {
     private static final int MOST_NEAR_BYTES = MOST_NEAR * CellNames.USUAL_BYTES;
 
     private static final int READ_BYTES = 512;
-    private static final byte[] NO_HOLD = {};
 
     /** A new owner waits for the first load of every grain, and a small cache drops what is not needed soon. */
     private static final int MIN_LOAD_BYTES = 2 << 10;
@@ -48,7 +46,6 @@ final class KeyGroupTimers {
 
     private final RangeCache cache;
     private final byte[] key;
-    private final byte[] start;
     private final byte[] end;
     private final List<byte[]> near = new ArrayList<>();
 
@@ -75,8 +72,7 @@ final class KeyGroupTimers {
     KeyGroupTimers(RangeCache cache, int grain, Timer.Domain domain) {
         this.cache = cache;
         this.key = KeyGroups.keyOf(grain);
-        this.start = KeyedTimer.boundBefore(domain);
-        this.horizon = start;
+        this.horizon = KeyedTimer.boundBefore(domain);
         this.end = CellNames.endOfState(horizon);
     }
 
@@ -170,28 +166,6 @@ final class KeyGroupTimers {
             }
         }
         return found >= 0;
-    }
-
-    /**
-     * Gives the cache the near timers again, if it has no page for one that is about to be written. Each such write would otherwise get a
-     * page to itself, which takes several times the memory of a cell and must stay until a flush.
-     */
-    void restorePageFor(byte[] name) {
-        if (CellNames.compare(name, horizon) >= 0 || near.size() > 2 * MOST_NEAR) {
-            return;
-        }
-        CachedKey cached = cache.key(key);
-        if (cache.knows(cached, LoadedPages.NONE, new PageQuery(key, name, horizon, 1))) {
-            return;
-        }
-        CellWriter cells = new CellWriter();
-        for (byte[] timer : near) {
-            if (timer.length > CellNames.USUAL_BYTES || holds.containsKey(timer)) {
-                return;
-            }
-            cells.add(timer, timer.length, NO_HOLD, 0, 0);
-        }
-        cache.fillGaps(cached, new Page(start, horizon, cells.toArray()));
     }
 
     /** Moves the horizon on until it has passed so many timers that are not shown yet. If that needs a load, it goes on after that. */

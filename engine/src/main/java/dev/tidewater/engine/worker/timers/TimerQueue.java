@@ -80,11 +80,6 @@ public final class TimerQueue {
         }
     }
 
-    /** See {@link KeyGroupTimers#restorePageFor}. */
-    public void beforeWrite(int grain, byte[] name) {
-        grains[grain - firstGrain].restorePageFor(name);
-    }
-
     public void onSet(int grain, byte[] name, Optional<TimerHold> hold) {
         if (grains[grain - firstGrain].onSet(name, hold)) {
             reorder(grain - firstGrain);
