@@ -72,6 +72,9 @@ final class Evictor {
         int flattened = 0;
         for (int left = Math.min(share.openKeys.size(), maxKeys); left > 0; left--) {
             CachedKey key = share.openKeys.removeFirst();
+            if (key.unlistWhileRetained()) {
+                continue;
+            }
             if (key.isInUse()) {
                 share.openKeys.add(key);
                 continue;
