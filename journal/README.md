@@ -83,6 +83,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Reading a whole history](decisions/whole-histories.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
 - [Bills, orders and returns](decisions/bills-in-a-move.md)
+- [A weak old owner](decisions/weak-old-owners.md)
+- [What a miss costs the events around it](decisions/around-a-miss.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md)
 

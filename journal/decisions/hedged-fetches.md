@@ -22,7 +22,7 @@ A burst makes a few loads in a row, and each then takes several of the store's r
 One added 79 ms to a steady p99 of 841. The other added 2,919 ms as the move began, before the pause, and we do not know whether hedging had a part in that.
 All these runs came before the rule that an answer stops the doubling.
 
-A hedge needs the range's spans, which come from the old owner in the first moments of a move. If it pauses just then, misses still wait for the timeout.
+A hedge needs the range's spans, which come from the old owner in the first moments of a move. If it is slow just then, [they are hedged too](weak-old-owners.md).
 
 ## Where a miss goes
 After several moves in a row, a miss used to pass through every owner in the chain. It now goes to the oldest copy that `Ancestry` knows to be right for its key. So it passes only through owners that wrote the key.

@@ -34,6 +34,9 @@ public final class CachedKey {
 
     private boolean retained;
 
+    /** Whether it is to rejoin its share's open keys once it is no longer retained. */
+    private boolean isSetAside;
+
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
 
@@ -100,6 +103,17 @@ public final class CachedKey {
         retained = isRetained;
         if (!isRetained) {
             dropBulk();
+            if (isSetAside) {
+                listAgain();
+            }
+        }
+    }
+
+    /** For an open key that could not be flattened. A backlog retains thousands, too many to look at in every step. */
+    void listAgain() {
+        isSetAside = retained;
+        if (!isSetAside) {
+            share.openKeys.add(this);
         }
     }
 

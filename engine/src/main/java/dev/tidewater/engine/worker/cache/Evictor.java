@@ -67,13 +67,13 @@ final class Evictor {
         return share.usedBytes() - unflushedBytes > unflushedBytes / 4;
     }
 
-    /** Returns how many it flattened. A key that is in use waits for the next time. */
+    /** Returns how many it flattened. A key that is in use waits for a later time. */
     int flattenOpenKeys(int maxKeys) {
         int flattened = 0;
         for (int left = Math.min(share.openKeys.size(), maxKeys); left > 0; left--) {
             CachedKey key = share.openKeys.removeFirst();
             if (key.isInUse()) {
-                share.openKeys.add(key);
+                key.listAgain();
                 continue;
             }
             if (!sparesWrites && key.outgrows(ROOMY_KEY_BYTES)) {
