@@ -113,7 +113,7 @@ public final class CachedKey {
     void listAgain() {
         isSetAside = retained;
         if (!isSetAside) {
-            share.openKeys.add(this);
+            share.onOpened(this);
         }
     }
 
