@@ -46,6 +46,11 @@ On real processes, a busy loop shared the old owner's one core from the start of
 Each is one run on a shared machine, with every answer right. Bytes from the store are not charged the benchmark's 16 ns, which favours the second. **It still misses the 500 ms.**
 Its worst second is the move's third, when both workers are compiling.
 
+## A weak new owner
+In a shrink on separate machines, one new owner was about a second late, on and off. That halved its copy again and again, but never lasted long enough for [the trial of yielding](bills-in-a-move.md#when-yielding-is-in-vain).
+It copied at 4.7 MiB/s for over five minutes, and paid for remote misses all that time. A copy that is past its deadline now keeps its even pace while there are such misses, unless commits are delayed or events are 2 s old.
+Doing so before the deadline would trade the promise on latency for the one on landing. Only a unit test shows this rule.
+
 ## Not built
 - **A second attempt to dial** while the first is unanswered. New owners dial before the flip, and the hedges above cover a connection that is still not open.
 - **Putting a source's own events before fetches.** Events wait for either, and a fetch has no cheaper place to go.

@@ -17,6 +17,7 @@ final class MovePace {
     private long moveBytes;
     private double wanted;
     private double required;
+    private double overdue;
     private boolean isBehind;
     private boolean sourceLeaves;
     private long sourceLeavesAtNanos;
@@ -44,6 +45,11 @@ final class MovePace {
         return required;
     }
 
+    /** In bytes a second. It is 0 until the deadline has passed, and then the move's even pace. */
+    double overdue() {
+        return overdue;
+    }
+
     /** Whether more is left than an even pace would have left. */
     boolean isBehind() {
         return isBehind;
@@ -59,12 +65,14 @@ final class MovePace {
         sourceLeaves &= bytesLeft > 0 && nowNanos < sourceLeavesAtNanos;
         required = 0;
         isBehind = false;
+        overdue = 0;
         if (bytesLeft == 0) {
             moveBytes = 0;
             wanted = 0;
             return;
         }
         moveBytes = Math.max(moveBytes, bytesLeft);
+        overdue = nowNanos - startNanos > deadlineNanos ? 1e9 * moveBytes / deadlineNanos : 0;
         double most = Math.max(HARMLESS_BYTES_PER_SECOND, MAX_CATCH_UP * 1e9 * moveBytes / deadlineNanos);
         if (!isInGrace(nowNanos)) {
             // It aims a little early, and never slows down again, or the last bytes would crawl.

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.protocol.Settings;
+import java.time.Duration;
 
 /**
  * How fast one node may transfer. After each {@link LoadWindow} the first of these rules that fits sets the rate.
@@ -8,7 +9,7 @@ import dev.tidewater.engine.protocol.Settings;
  * <ol>
  *   <li>If events are late because the core or the link is full, or their fetches stand in a queue, the copy <em>yields</em>: the
  *       rate halves, whatever the move's deadline needs. While a {@link YieldTrial} finds that this is in vain, it keeps as much as
- *       misses take.
+ *       misses take. Past the deadline, misses also earn it its even pace, until events are far behind.
  *   <li>If events wait for the copy, or it is behind its {@link MovePace}, it <em>hurries</em>: it takes all but a fifth of the
  *       loop's time. It also hurries, up to a limit, if a full loop has misses and another core is idle.
  *   <li>Otherwise it <em>strolls</em>, and leaves the loop idle for a third to a half of the time. Queues show only once the
@@ -31,6 +32,9 @@ final class TransferRate {
     private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
     /** Sending or receiving this much takes under a tenth of the loop's time. */
     private static final double BYTES_PER_SECOND_BESIDE_A_FULL_LOOP = 48 << 20;
+
+    /** Events that are older are falling behind for good, and an overdue copy yields to them like any other. */
+    private static final long FAR_BEHIND_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final double YIELD = 0.5;
     private static final double HURRY = 1.6;
@@ -98,6 +102,12 @@ final class TransferRate {
             if (delay != CommitDelay.Level.FELT) {
                 least = Math.max(least, window.storeReadsPerSecond() * BYTES_PER_STORE_READ);
                 least = Math.max(least, trial.shares() ? window.missBytesPerSecond() : 0);
+                // Events that are late on and off would otherwise keep the copy at its floor, and so keep missing.
+                if (pace.overdue() > 0
+                        && window.missBytesPerSecond() > 0
+                        && window.oldestEventNanos() < FAR_BEHIND_NANOS) {
+                    least = Math.max(least, pace.overdue());
+                }
             }
             bytesPerSecond = Math.max(least, next(window, delay, hasQueue));
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
@@ -203,6 +204,19 @@ class MigrationThrottleTest {
 
         tickFor(3, LARGE_MOVE_BYTES);
         assertThat(megabytesPerSecondOver(7)).isLessThan(5);
+    }
+
+    @Test
+    void pastItsDeadlineACopyThatWouldEndMissesKeepsAnEvenPaceUntilEventsAreFarBehind() {
+        long[] ageNanos = {1000 * MILLI};
+        transfer(false);
+        fetchInAQueue(() -> loop.nanos() / (500 * MILLI) % 8 == 0 ? 0 : ageNanos[0]);
+        assertThat(megabytesPerSecondOver(150)).isLessThan(5);
+
+        assertThat(megabytesPerSecondOver(20)).isCloseTo(LARGE_MOVE_BYTES / 150e6, withinPercentage(15));
+
+        ageNanos[0] = 3000 * MILLI;
+        assertThat(megabytesPerSecondOver(20)).isLessThan(LARGE_MOVE_BYTES / 150e6 / 3);
     }
 
     @Test
