@@ -53,6 +53,15 @@ A meter misses five times, so with three foreseen every call still parked. Loade
 Two more changes were not measured alone. Large answers to misses are packed and unpacked away from the loop, which was 9% of an old owner's loop in a billing run.
 And keys that wait for their turn are no longer looked at by every pass that flattens, which was 3 to 6%.
 
+## Pages that a key needs only once in a while
+After 17 minutes of bursts on separate machines, the next quarter hour made every key miss twice, and results were 46 s late with no rescale. The caches had been full.
+A meter reads two of its pages only when a quarter hour begins, so the clock took them for idle, and the bursts' pages pushed them out.
+
+A page is now *on its key's way* if many keys' loads began at the same name (`CommonNames`), or if it follows such a page. Those may keep half of a range's cache, and go first into a working set.
+A key loses them in one round of 256, in case it has stopped. In `PagesOnTheWayTest`, 1,000 keys missed 2,000 times at every step before, and 33 to 79 times after. That was not repeated on separate machines.
+
+We first also marked any page in which a key had moved forwards. Random reads do that by chance, and the third step had 321 misses. Keys that walk at names of their own get no protection, but they do not all miss together either.
+
 ## Wrong guesses
 - That 8 MB of read-ahead multiplied every read. It was at most twofold. The advice halved the bytes of a half-cached file, but saved no time, and Java has no plain way to give it.
 - That an iterator of its own would let the compiler drop the 81 KB of entries that a bill's loop makes. They were allocated as before.

@@ -43,6 +43,9 @@ final class CachedPage {
     /** Whether its key has walked on into the next page, and not been back. */
     boolean passed;
 
+    /** Whether it lies on its key's way through a map, so that the key will be back however long it stays away. */
+    boolean isOnTheWay;
+
     CachedPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {
         this.from = from;
         this.until = until;
@@ -80,6 +83,7 @@ final class CachedPage {
         page.cursor = cursor;
         page.walked = walked;
         page.passed = passed;
+        page.isOnTheWay = isOnTheWay;
         return page;
     }
 

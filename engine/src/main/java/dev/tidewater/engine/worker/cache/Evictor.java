@@ -11,6 +11,9 @@ final class Evictor {
     /** A key of this size gives up the pages that it has walked past, rather than take a larger array. */
     private static final int ROOMY_KEY_BYTES = 2048;
 
+    /** In one of so many rounds a key loses even the pages on its way, since it may have stopped for good. */
+    private static final int ROUNDS_ON_THE_WAY = 256;
+
     private final KeyTable table;
     private final CacheShare share;
 
@@ -34,6 +37,9 @@ final class Evictor {
 
     /** In this round of the hand. */
     private long sparedBytes;
+
+    private long bytesOnTheWay;
+    private int rounds;
 
     Evictor(KeyTable table, CacheShare share) {
         this.table = table;
@@ -104,6 +110,8 @@ final class Evictor {
             isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
+                rounds++;
+                bytesOnTheWay = 0;
                 sparedBytes = 0;
                 unflushedBytes = unflushedBytesPassed;
                 unflushedBytesPassed = 0;
@@ -169,9 +177,26 @@ final class Evictor {
         }
     }
 
+    /**
+     * A key may step through a map only once in many minutes. If pages that are used once pushed out its read-ahead meanwhile, all keys
+     * would miss at their next step, together. So such pages may keep half of the cache, unless their map ends in them.
+     */
+    private boolean staysOnTheWay(CachedKey key, CachedPage page) {
+        boolean stays = page.isOnTheWay
+                && !page.passed
+                && CellNames.stateLength(page.until, page.until.length) < page.until.length
+                && (key.hash + rounds) % ROUNDS_ON_THE_WAY != 0
+                && bytesOnTheWay + page.footprint() < share.usedBytes() / 2;
+        bytesOnTheWay += stays ? page.footprint() : 0;
+        return stays;
+    }
+
     private boolean evicts(CachedKey key, CachedPage page) {
         if (page.usedLately || page.writtenIn > snapshotThrough || page.pins > 0) {
             page.usedLately = false;
+            return false;
+        }
+        if (staysOnTheWay(key, page)) {
             return false;
         }
         if (page.writtenIn == 0) {

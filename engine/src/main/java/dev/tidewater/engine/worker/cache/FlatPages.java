@@ -59,6 +59,8 @@ final class FlatPages {
     /** The page starts where the one before it ends, so that bound is stored once. */
     private static final int ADJOINS = 8;
 
+    private static final int ON_THE_WAY = 16;
+
     private static final int CACHE_LINE_BYTES = 64;
 
     private FlatPages() {}
@@ -280,6 +282,7 @@ final class FlatPages {
         flat[header + FLAGS] = (byte) ((page.usedLately ? USED_LATELY : 0)
                 | (page.walked ? WALKED : 0)
                 | (page.passed ? PASSED : 0)
+                | (page.isOnTheWay ? ON_THE_WAY : 0)
                 | (adjoins ? ADJOINS : 0));
     }
 
@@ -290,6 +293,7 @@ final class FlatPages {
         page.usedLately = (flat[header + FLAGS] & USED_LATELY) != 0;
         page.walked = (flat[header + FLAGS] & WALKED) != 0;
         page.passed = (flat[header + FLAGS] & PASSED) != 0;
+        page.isOnTheWay = (flat[header + FLAGS] & ON_THE_WAY) != 0;
         return page;
     }
 

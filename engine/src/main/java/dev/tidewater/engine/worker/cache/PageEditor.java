@@ -212,6 +212,7 @@ final class PageEditor {
         cut(page.from, page.until, page.writtenIn, CUT_PAGE_BYTES, pieces);
         int growth = -key.remove(page);
         for (CachedPage piece : pieces) {
+            piece.isOnTheWay = page.isOnTheWay;
             growth += key.add(piece);
         }
         pieces.getLast().lastCall = page.lastCall;

@@ -126,7 +126,8 @@ final class PageExport {
     private void addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, int maxCursorBytes, List<Page> out) {
         pages.removeIf(page -> page.lastCall == 0);
         int reference = pages.isEmpty() ? 0 : pages.getFirst().lastCall;
-        pages.sort(Comparator.comparingInt(page -> reference - page.lastCall));
+        pages.sort(Comparator.<CachedPage, Boolean>comparing(page -> !page.isOnTheWay)
+                .thenComparingInt(page -> reference - page.lastCall));
         int cursors = Math.min(pages.size(), MAX_CURSORS);
         // What the end of a map leaves of its share goes to the others.
         pages.subList(0, cursors)

@@ -26,9 +26,13 @@ public final class RangeCache {
     /** Looking at a slot counts as copying this much, so that an export of nothing also ends in time. */
     private static final int VISIT_BYTES = 16;
 
+    /** A larger load is a scan, which is over by the time that its pages could be evicted. */
+    private static final int MAX_BYTES_ON_THE_WAY = 4 << 10;
+
     private final CacheBudget memory;
     private final KeyTable table = new KeyTable();
     private final ReadAhead readAhead = new ReadAhead();
+    private final CommonNames commonNames = new CommonNames();
     private final FrozenCaches frozenCaches = new FrozenCaches();
     private final BulkLoads bulkLoads;
     private final CacheShare share;
@@ -380,8 +384,22 @@ public final class RangeCache {
         for (Page page : pages.subList(0, row)) {
             account(memory.editor.fillGaps(key, page, keep, pieces));
         }
+        if (bytes <= MAX_BYTES_ON_THE_WAY && query.aheadBytes() > 0) {
+            markIfOnTheWay(key, query.from(), pieces);
+        }
         inherit(key, pages.subList(row, pages.size()));
         return new LoadedPages(pieces);
+    }
+
+    /** Pages are on the way if they go on where that ends, or begin in the middle of a map where those of many keys do. */
+    private void markIfOnTheWay(CachedKey key, byte[] from, List<CachedPage> pages) {
+        if (CellNames.stateLength(from, from.length) == from.length) {
+            return;
+        }
+        CachedPage before = key.lower(from);
+        if ((before != null && before.isOnTheWay && Arrays.equals(before.until, from)) || commonNames.count(from)) {
+            pages.forEach(page -> page.isOnTheWay = true);
+        }
     }
 
     /** The previous owner was at work where each row of pages starts, so that is passed on if the range moves again. */
@@ -397,6 +415,7 @@ public final class RangeCache {
             if (!pieces.isEmpty() && !goesOn && Arrays.equals(pieces.getFirst().from, page.from())) {
                 pieces.getFirst().lastCall = 1;
             }
+            markIfOnTheWay(key, page.from(), pieces);
             before = page;
         }
     }
