@@ -3,7 +3,6 @@ package dev.tidewater.engine.storage.checkpoint;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * How far a partition had been read within one leader epoch. Two logs that both have this epoch up to this offset are the
@@ -24,11 +23,16 @@ public record LeaderEpochEnd(
     }
 
     /** The furthest of each epoch, oldest epoch first, without those that end before an offset. */
-    public static List<LeaderEpochEnd> from(long offset, Stream<LeaderEpochEnd> ends) {
+    public static List<LeaderEpochEnd> from(long offset, List<LeaderEpochEnd> ends) {
+        if (ends.size() == 1) {
+            return ends.getFirst().offset >= offset ? List.copyOf(ends) : List.of();
+        }
         TreeMap<Integer, LeaderEpochEnd> byEpoch = new TreeMap<>();
-        ends.filter(end -> end.offset >= offset)
-                .forEach(end ->
-                        byEpoch.merge(end.leaderEpoch, end, (one, other) -> one.offset > other.offset ? one : other));
+        for (LeaderEpochEnd end : ends) {
+            if (end.offset >= offset) {
+                byEpoch.merge(end.leaderEpoch, end, (one, other) -> one.offset > other.offset ? one : other);
+            }
+        }
         return List.copyOf(byEpoch.values());
     }
 }
