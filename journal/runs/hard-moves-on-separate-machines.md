@@ -94,5 +94,5 @@ So at this size the hard traffic overloads a two-core worker even with no rescal
 | A cold key cost about 100 µs of the engine, 16% of it in the search for held monitors | Its usual pages are loaded together, so it seldom parks. A cheaper search would have saved 8% at most, and was not built |
 | The engine's thread stood in the run queue for 20 to 30% of the time | Keeping the other threads to the second core raised a full engine's share from 66 to 72%, in four alternations. That is too little to justify pinning threads in other people's containers |
 | After the cold start, the worker that caught up first was given 9.4% of all keys, by the first fix of FL1. It alone then fell behind under bursts, which is the 42,009 | [Takers need evidence too](../decisions/what-a-plan-may-move.md) |
-| That worker later copied at 4.7 MiB/s, long past its deadline, which is the 745 s | |
-| After 17 minutes of bursts, the next quarter hour made every key on every worker miss twice, which is the 46,039. The orders began before all had settled | |
+| That worker later copied at 4.7 MiB/s, long past its deadline, which is the 745 s | An overdue copy keeps its even pace while misses go on |
+| After 17 minutes of bursts, the next quarter hour made every key on every worker miss twice, which is the 46,039. The orders began before all had settled | Pages that are used once [no longer evict the read-ahead](../decisions/around-a-miss.md) |
