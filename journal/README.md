@@ -116,6 +116,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
+- [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), and [a third](runs/third-reading-after-f82a90be.md)
 
@@ -159,6 +160,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [F10](bugs/bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
 - [K34](bugs/bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
 - [K30](bugs/bug-K30-strangers-record-between-stages.md). A stranger's record was taken as the job's own
+- [GR1](bugs/bug-GR1-sound-records-of-a-brief-number.md). Sound records were rejected if their number of partitions had lasted only a moment
+- [GR2](bugs/bug-GR2-stray-counted-after-a-growth.md). After a growth, some misplaced records were counted
+- [GR3](bugs/bug-GR3-stale-row-of-a-growing-table.md). A join gave outdated rows until it noticed that its table had gained partitions
 - [K28](bugs/bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
 - [F4](bugs/bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
 - [K12](bugs/bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results
@@ -440,6 +444,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [FL2](bugs/bug-FL2-slow-links-fence-many-workers.md). When many links to the brokers are slow, workers are fenced in vain
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
 - [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
+- [ST1](bugs/bug-ST1-offsets-from-a-spreadsheet.md). A spreadsheet's offsets were misread
+- [ST2](bugs/bug-ST2-wrong-counts-on-a-mirror.md). Two ways to wrong counts on a mirror
+- [ST3](bugs/bug-ST3-settings-that-kafka-never-got.md). Settings of `--kafka-config` that had no effect
 
 **A limit that the guarantees state**
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
