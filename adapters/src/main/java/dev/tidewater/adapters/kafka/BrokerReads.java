@@ -122,7 +122,7 @@ final class BrokerReads {
         long now = timers.nowMillis();
         Sequel sequel = sequels.remove(new Place(leader.partition(), offset));
         Kind kind = epoch.isEmpty() ? Kind.LOG : sequel == null ? Kind.FRESH : Kind.BACKLOG;
-        int fetchBytes = sequel != null && kind == Kind.BACKLOG ? sequel.fetchBytes() : maxBytes;
+        int fetchBytes = sequel != null ? sequel.fetchBytes() : maxBytes;
         boolean deep = sequel != null && sequel.deep();
         waiting.add(new Read(leader, offset, epoch, maxBytes, fetchBytes, deep ? Kind.DEEP : kind, now, now, then));
         expected.remove(leader.partition());

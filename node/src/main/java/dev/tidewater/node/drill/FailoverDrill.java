@@ -21,9 +21,15 @@ public final class FailoverDrill {
 
     private static final Duration LONGEST = Duration.ofMinutes(1);
 
+    /** A controller that has been given less has none to spare. */
+    private static final long MIN_HEAP_BYTES = 500L << 20;
+
     private FailoverDrill() {}
 
     public static void run(Optional<MutualTls> tls) {
+        if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+            return;
+        }
         try {
             Thread.sleep(DELAY);
             Path directory = Files.createTempDirectory("tidewater-" + Drill.NAME);
