@@ -27,15 +27,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
 final class Proposer {
     static final String FAILOVER = "failover";
     static final String MERGE = "merge";
-    private static final String BACK_WITH_STATE = " back with state";
     private static final double MIN_SHARE_AT_HOME = 0.5;
 
     private final ControlState state;
@@ -105,31 +105,52 @@ final class Proposer {
 
     /** For workers that join or leave. What it moves follows what those get or hold, however uneven the others are. */
     Proposal.Change balance(String reason, int wanted, List<Term> workers) {
-        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, budget.withoutEvidence()));
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, this::replacing));
     }
 
     /** For a new size, which changes every worker's share. So it also evens out the load that has lasted. */
     Proposal.Change resize(String reason, int wanted, List<Term> workers) {
-        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, Long.MAX_VALUE));
+        return new Proposal.Change(reason, wanted, workers, List.of(), layoutFor(workers, this::resizing));
     }
 
-    /** Gives workers that have come back the keys on their disks, and nothing else, unless that would leave one with too little. */
-    Proposal.Change takeBack(String subject, int wanted, List<Term> workers, List<Term> returned) {
-        Set<Term> homes = returned.stream().filter(workers::contains).collect(Collectors.toSet());
-        List<Placement> layout = grained(new Interleaving(state.layout().ids())
-                .plan(holdings.current(), current -> Planner.sendHome(current, workers, homes)));
-        double enough = MIN_SHARE_AT_HOME * hashesOf(layout, _ -> true) / Math.max(wanted, workers.size());
-        if (homes.stream().anyMatch(home -> hashesOf(layout, home::equals) < enough)) {
-            return balance(subject + BACK_WITH_STATE, wanted, workers);
+    /** The workers to go on with, now that these are back. If that makes too many, those who only stood in for them are left out. */
+    List<Term> workersWith(List<Term> returned, int room) {
+        List<Term> all =
+                Stream.concat(returned.stream(), candidates.staying().stream()).toList();
+        if (all.size() <= room) {
+            return all;
         }
-        return new Proposal.Change(subject + BACK_WITH_STATE, wanted, workers, List.of(), layout);
+        Map<Term, Long> hashes = hashesByOwner(sentHome(all, Set.copyOf(returned)));
+        return candidates.makingRoomFor(returned, room, worker -> hashes.getOrDefault(worker, 0L));
     }
 
-    private static long hashesOf(List<Placement> layout, Predicate<Term> owners) {
+    /** Gives the spares among these workers the keys on their disks and nothing else, unless that would leave one with too little. */
+    Proposal.Change bringIn(String reason, int wanted, List<Term> workers) {
+        Set<Term> spares = new HashSet<>(workers);
+        candidates.active().forEach(spares::remove);
+        if (spares.stream().allMatch(holdings::hasLeftovers)) {
+            List<Placement> layout = sentHome(workers, spares);
+            Map<Term, Long> hashes = hashesByOwner(layout);
+            long all = hashes.values().stream().mapToLong(Long::longValue).sum();
+            double enough = MIN_SHARE_AT_HOME * all / Math.max(wanted, workers.size());
+            if (spares.stream().allMatch(spare -> hashes.getOrDefault(spare, 0L) >= enough)) {
+                return new Proposal.Change(reason, wanted, workers, List.of(), layout);
+            }
+        }
+        return balance(reason, wanted, workers);
+    }
+
+    private List<Placement> sentHome(List<Term> workers, Set<Term> returned) {
+        return grained(new Interleaving(state.layout().ids())
+                .plan(holdings.current(), current -> Planner.sendHome(current, workers, returned)));
+    }
+
+    private static Map<Term, Long> hashesByOwner(List<Placement> layout) {
         return layout.stream()
-                .filter(placement -> owners.test(placement.owner()))
-                .mapToLong(placement -> placement.range().slice().width())
-                .sum();
+                .collect(Collectors.groupingBy(
+                        Placement::owner,
+                        Collectors.summingLong(
+                                placement -> placement.range().slice().width())));
     }
 
     /**
@@ -196,7 +217,7 @@ final class Proposer {
 
     /** An order for the present size moves nothing, so it is safe to repeat. */
     private List<Placement> layoutOfRescale(List<Term> workers) {
-        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers, Long.MAX_VALUE);
+        return candidates.owners().equals(Set.copyOf(workers)) ? List.of() : layoutFor(workers, this::resizing);
     }
 
     private Optional<Member> findAlive(String id) {
@@ -275,9 +296,8 @@ final class Proposer {
                 layout);
     }
 
-    /** @param evenBytes what may move only to even out the lasting load of workers that stay */
-    private List<Placement> layoutFor(List<Term> workers, long evenBytes) {
-        return foreseenFor(workers).orElseGet(() -> workers.isEmpty() ? List.of() : plan(workers, evenBytes));
+    private List<Placement> layoutFor(List<Term> workers, Function<List<Term>, List<Placement>> planner) {
+        return foreseenFor(workers).orElseGet(() -> workers.isEmpty() ? List.of() : planner.apply(workers));
     }
 
     private Optional<List<Placement>> foreseenFor(List<Term> workers) {
@@ -287,20 +307,38 @@ final class Proposer {
                 .map(Forecast::layout);
     }
 
-    /** A job that is behind is levelled by its recent load, if it has been behind for long enough to pay for that. */
-    private List<Placement> plan(List<Term> workers, long evenBytes) {
-        PartitionIds ids = state.layout().ids();
+    private List<Placement> replacing(List<Term> workers) {
         List<Holding> current = holdings.current();
-        NeededMoves needed = new NeededMoves(current, workers);
-        List<Placement> modest = needed.within(evenBytes, StageBalancer.balance(current, workers, ids));
+        List<Placement> needed = new NeededMoves(current, workers)
+                .within(
+                        budget.withoutEvidence(),
+                        StageBalancer.balance(current, workers, state.layout().ids()));
+        // Starting workers is the only way to scale such a job out.
+        boolean mayBeARescue = useAllWorkers
+                && workers.size() > candidates.wanted()
+                && !state.plan().reason().equals(FAILOVER);
+        return mayBeARescue ? levelledIfBehind(current, workers, needed) : withinDisks(current, workers, needed);
+    }
+
+    private List<Placement> resizing(List<Term> workers) {
+        List<Holding> current = holdings.current();
+        return levelledIfBehind(
+                current,
+                workers,
+                StageBalancer.balance(current, workers, state.layout().ids()));
+    }
+
+    /** A job that is behind is levelled by its recent load instead, if it has been behind for long enough to pay for that. */
+    private List<Placement> levelledIfBehind(List<Holding> current, List<Term> workers, List<Placement> plan) {
         Map<Term, Duration> evidence = holdings.evidenceOfOverload();
         if (!evidence.isEmpty()) {
-            List<Placement> level = StageBalancer.level(holdings.withRecentLoad(), workers, ids);
-            if (needed.isAffordable(level, modest, budget.ofAll(evidence))) {
+            List<Placement> level = StageBalancer.level(
+                    holdings.withRecentLoad(), workers, state.layout().ids());
+            if (new NeededMoves(current, workers).isAffordable(level, plan, budget.ofAll(evidence))) {
                 return grained(level);
             }
         }
-        return withinDisks(current, workers, modest);
+        return withinDisks(current, workers, plan);
     }
 
     private List<Placement> withinDisks(List<Holding> current, List<Term> workers, List<Placement> plan) {
