@@ -19,6 +19,19 @@ The price is that a cut between one worker and the leader now needs to last only
 - That rule failed on real processes: taking over held the leader's thread for 622 ms, so it had heard nobody lately, and it waited the old 3 s. Its own pauses no longer count as deafness.
 - After its broker came back, a standby lost time in reads that waited at the end of an empty log. It now probes during the trouble.
 
+## Where a failover's time goes
+A kill is noticed at once, and still cost 2.7 and 3.1 s with 50 MB a worker on four crowded cores. The target is 0.4 s. Extra log lines and the JVM's log of loaded classes showed these steps.
+
+| step | time | cause | what was done |
+| --- | --- | --- | --- |
+| from the fence to the end of the term | 0.06 s, but 0.29 and 0.36 s the first time | The controller loads and links that code. | `FailoverDrill` rehearses a failover. The first time then took 0.18 to 0.45 s in four runs, so the gain is within the noise. About a hundred classes still load, since the drill has no Kafka. |
+| reading the dead worker's journal | 0.4 to 1.3 s | It is up to 32 MB, outputs included. That took thirty reads in turn, and each fetched three times what it unpacked. | Reads are 4 MB, and fetch only what the last one could keep. |
+| folding it into files | 0.03 to 0.26 s | | Nothing. |
+| catching up | the rest, up to 2.5 s | The spare's code is cold. The benchmark gave it a quarter of the default warm-up, and on full cores a drill hardly runs. | With the default, and no other change, two kills cost 1.9 and 0.85 s, and a cut from Kafka 1.7 s and not 4.7. |
+
+No event is processed until the whole journal has been read, so 0.4 s needs less of it. A smaller `snapshot-journal-bytes` gives that, at the price of more uploads all the time.
+A spare that follows the journals would too, but it cannot follow 320. Neither was tried.
+
 ## Reads with no controller
 Sending all routes with each assignment costs the square of the fleet. So did letting every node fetch them after each plan: the simulated fleet's leader sent 280 kB/s where linear growth allows 212.
 The leader now hands out two tables a second, and sends 191 kB/s. A fleet of 320 therefore needs some minutes to learn a plan's routes.

@@ -56,5 +56,6 @@ So after two slow calls, `LossProbe` pings one broker back to back, until 64 in 
   The simulator has no sockets and could not see that. `KafkaLogIT` does now.
 
 ## What it misses
+A worker that loses a broker within 12 s of that broker's own trouble is not blamed until those are over. In one run that cost 10.8 s.
 While most peers' events are late too, nobody is left, even a machine that really is slow.
 [The measurements](../../bench/sick/README.md#figures) are with the benchmark.

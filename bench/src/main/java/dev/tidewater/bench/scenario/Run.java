@@ -155,6 +155,10 @@ final class Run {
         nextSecond = soon();
     }
 
+    void awaitFewerWorkers(int than) throws InterruptedException {
+        observer.await("released workers to exit", () -> engine.lacksWorkers(than), () -> 0);
+    }
+
     void awaitHealth() throws InterruptedException {
         observer.await("the job to have no problem", () -> progress().problems().isEmpty(), () -> 0);
     }

@@ -5,7 +5,6 @@ import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.load.SideBroker;
 import dev.tidewater.bench.report.Stretch;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,8 +23,6 @@ import picocli.CommandLine.Option;
             "Another program causes the troubles. See bench/sick."
         })
 final class Sick extends Scenario {
-    private static final Duration EXIT_TIME = Duration.ofSeconds(5);
-
     @Option(
             names = "--inflict",
             required = true,
@@ -99,7 +96,7 @@ final class Sick extends Scenario {
     private void growAndShrink(Run run, String trouble) throws InterruptedException {
         run.rescale(options.workers, options.peak);
         run.rescale(options.peak, options.workers);
-        run.pause(EXIT_TIME);
+        run.awaitFewerWorkers(options.peak);
         inflict("end", trouble, "all");
     }
 

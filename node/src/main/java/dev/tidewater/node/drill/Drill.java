@@ -136,6 +136,10 @@ public final class Drill {
         onlyFailsOver = true;
     }
 
+    boolean hasFailedOverEarly() {
+        return plans > PLANS_BEFORE_EARLY_FAILOVER;
+    }
+
     boolean isRunning() {
         return !ended.isDone();
     }
@@ -280,7 +284,7 @@ public final class Drill {
     private void act(Client client, long plan) {
         plans = plan;
         if (lostAWorker && onlyFailsOver) {
-            if (plan > PLANS_BEFORE_EARLY_FAILOVER) {
+            if (hasFailedOverEarly()) {
                 ended.complete("it has been through a failover");
             }
         } else if (lostAWorker && storeIsWarm && feed.hasPlayedEnough() && compiler.isQuiet()) {

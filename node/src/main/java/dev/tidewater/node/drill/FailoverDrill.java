@@ -21,6 +21,9 @@ public final class FailoverDrill {
 
     private static final Duration LONGEST = Duration.ofMinutes(1);
 
+    /** A drill has a low priority, and gives up on a machine that is full. */
+    private static final int MAX_TRIES = 3;
+
     /** A controller that has been given less has none to spare. */
     private static final long MIN_HEAP_BYTES = 500L << 20;
 
@@ -31,11 +34,16 @@ public final class FailoverDrill {
             return;
         }
         try {
-            Thread.sleep(DELAY);
-            Path directory = Files.createTempDirectory("tidewater-" + Drill.NAME);
-            Drill drill = new Drill(StandIn.job(), InputSample.EMPTY, () -> {}, false, tls, directory);
-            drill.keepToOneFailover();
-            drill.begin(LONGEST, false);
+            boolean isDone = false;
+            for (int tries = 0; tries < MAX_TRIES && !isDone; tries++) {
+                Thread.sleep(DELAY);
+                Path directory = Files.createTempDirectory("tidewater-" + Drill.NAME);
+                Drill drill = new Drill(StandIn.job(), InputSample.EMPTY, () -> {}, false, tls, directory);
+                drill.keepToOneFailover();
+                drill.begin(LONGEST, false);
+                drill.awaitEnd();
+                isDone = drill.hasFailedOverEarly();
+            }
         } catch (IOException e) {
             LOG.warn(
                     "There is no temporary directory to warm up in, so the first failover may be felt more: {}",
