@@ -162,10 +162,10 @@ public final class RpcEndpoint implements Network.Listener {
     }
 
     private void unpack(Message packed) {
-        Optional<Tasks.Kind> kind = packed instanceof Message.Reply(long id, Response.Compressed reply)
-                        && pending.get(id) instanceof Pending call
-                ? kindOfTask(call.request(), reply)
-                : Optional.empty();
+        Optional<Tasks.Kind> kind =
+                packed instanceof Message.Reply(long id, Response.Compressed reply) && pending.containsKey(id)
+                        ? kindOfTask(pending.get(id).request(), reply)
+                        : Optional.empty();
         perform(kind, () -> ifSound(() -> replies.unpack(packed)), message -> message.ifPresent(this::act));
     }
 
