@@ -13,4 +13,4 @@ After a further growth, or a first missed number, the records that had been held
 The first record that fits a number in doubt blocks its range, until an operator gives the numbers. A missed number counts from the growth that passed over it. [The options](../decisions/growing-inputs.md#a-number-that-may-have-been-missed) are in the decision.
 
 ## Test
-`GrowingInputTest.aProducerThatGoesByANumberWhichCameAndWentUnseenBlocksItsRangesUntilThatIsTakenUp` and `twoNumbersThatComeToLightAfterAFurtherGrowthLoseNoRecord`, each with a planted bug. `simulate --job GROWTH` has brief numbers among its faults.
+`GrowingInputTest.aProducerThatGoesByANumberWhichCameAndWentUnseenBlocksItsRangesUntilThatIsTakenUp` and `aHeldRecordCountsAlthoughAnotherRangeHadPassedItAtAFurtherGrowth`, each with a planted bug. `simulate --job GROWTH` has brief numbers among its faults.

@@ -3,15 +3,15 @@
 // In some runs only one producer sends, and the range sends a mark of its progress to a join.
 
 mtype = {
-    waitForEarlier,      // without it: inOrder
-    endAfterRead,        // without it: inOrder
-    confirmedEnds,       // without it: inOrder
-    checkEveryRead,      // without it: inOrder
-    askBeforeComeback,   // without it: inOrder
-    startWhereStopped,   // without it: exactlyOnce
-    commitEverySource,   // without it: exactlyOnce
-    markEverySource,     // without it: marksHold
-    denyAfterAsking      // without it: marksHold
+    waitForEarlier,        // without it: inOrder
+    endAfterRead,          // without it: inOrder
+    confirmedEnds,         // without it: inOrder
+    checkOlderPlacements,  // without it: inOrder
+    askBeforeComeback,     // without it: inOrder
+    startWhereStopped,     // without it: exactlyOnce
+    commitEverySource,     // without it: exactlyOnce
+    markEverySource,       // without it: marksHold
+    denyAfterAsking        // without it: marksHold
 }
 
 // The first producer sends events 0 to 2, each after the last was acknowledged. The second sends event 3.
@@ -51,8 +51,8 @@ byte markStep, acknowledged, marked, markEnds[3];
 // Where the key has come back, its records from the growth's start on are the later source's.
 #define takes(g) ((g) != 0 || followed < 2 || !comesBack || offset[0] < start[2])
 
-// A stage that has followed no growth may go on for a moment, with the key's records in its home.
-#define mayUseReads (followed == grown || followed == 0 || !has(checkEveryRead))
+// Until it notices a growth, the stage goes on with the records that lie where the number that it reads by puts them.
+#define mayUseRead(g) (followed == grown || place[g] == place[followed] || !has(checkOlderPlacements))
 
 // No producer is left with the first number, and the job has processed all that they sent by it.
 #define isComplete (followed == 1 && believed[0] == 1 && believed[1] == 1 && committedOffset[0] == length[0])
@@ -102,7 +102,7 @@ proctype source(byte g) {
     byte event;
 end:
     do
-    :: d_step { hasNext(g) && mayUseReads && (g == 0 || offset[g] < cleared[g] || !has(waitForEarlier)) ->
+    :: d_step { hasNext(g) && mayUseRead(g) && (g == 0 || offset[g] < cleared[g] || !has(waitForEarlier)) ->
         if
         :: takes(g) ->
             event = log[EVENTS * place[g] + offset[g]];

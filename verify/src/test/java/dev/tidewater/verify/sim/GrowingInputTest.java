@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,20 @@ class GrowingInputTest {
     }
 
     @Test
+    void aHeldRecordCountsAlthoughAnotherRangeHadPassedItAtAFurtherGrowth() {
+        startCounting();
+        grow(6);
+        produceByFive("0 0");
+        world.timeline().runFor(5 * SECONDS);
+        grow(12);
+        world.timeline().runFor(5 * SECONDS);
+
+        follow(true, 5);
+        awaitNoProblem();
+        assertCountedOnce(1);
+    }
+
+    @Test
     void aStrayThatFitsANumberInBetweenHoldsOnlyItsRangeUntilTheAdviceIsFollowed() {
         startCounting();
         grow(6);
@@ -216,6 +231,23 @@ class GrowingInputTest {
         assertThat(checker.missingEvent()).isPresent();
         assertThat(follow(false).text()).contains("back in a partition").doesNotContain("may have missed");
         assertThat(follow(true).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        awaitResults();
+    }
+
+    @Test
+    void aKeyThatComesBackBeforeTheJobHasNoticedDoesNotOvertakeItself() {
+        startTallies();
+        grow(6);
+        senders.learnNow();
+        awaitNoProblem();
+        String key = keyThat(each -> scenario.partitionOf(each, 6) == 4 && scenario.partitionOf(each, 8) == 0);
+
+        senders.send(0, key);
+        grow(8);
+        senders.learnNow();
+        senders.send(0, key);
+        world.timeline().runFor(5 * SECONDS);
+        follow(true);
         awaitResults();
     }
 
@@ -347,12 +379,15 @@ class GrowingInputTest {
 
     /** A record that five partitions would place, but neither four nor six. */
     private void produceByFive(String value) {
-        String key = IntStream.iterate(0, number -> number + 1)
+        produce(4, keyThat(key -> scenario.partitionOf(key, 5) == 4 && scenario.partitionOf(key, 6) != 4), value);
+    }
+
+    private static String keyThat(Predicate<String> fits) {
+        return IntStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> "k" + number)
-                .filter(each -> scenario.partitionOf(each, 5) == 4 && scenario.partitionOf(each, 6) != 4)
+                .filter(fits)
                 .findFirst()
                 .orElseThrow();
-        produce(4, key, value);
     }
 
     private void start(Job job) {

@@ -221,6 +221,7 @@ public final class InputFetcher {
         Range range = start.range();
         int index = layout.locate(range.partition()).index();
         PartitionHistory history = layout.historyOf(start.epoch(), range);
+        home.partitionCheck().placeBy(partitioner);
         List<SourceQueue> sources = new ArrayList<>();
         for (Source source : start.sources(index).toList()) {
             InputQueue queue = source.generation() == 0
@@ -493,7 +494,7 @@ public final class InputFetcher {
                         records,
                         source.equals(layout.source(partition)) ? queues.getOrDefault(partition, List.of()) : List.of(),
                         this::onFailure,
-                        () -> check.admit(use));
+                        () -> check.admit(records, source.index(), use));
             } else {
                 use.run();
             }

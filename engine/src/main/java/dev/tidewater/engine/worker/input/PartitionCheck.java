@@ -1,11 +1,14 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.GrowthSighting;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -23,8 +26,8 @@ import java.util.function.LongSupplier;
  * <p>A stage with event time would move its watermark past them, so it may use a read only once the brokers have said,
  * after that read, that the topic has not grown. Without event time, each key's results are still those of a prefix of its
  * records, so a look every second is enough. Such a stage asks the brokers only about a record that seems misplaced, since
- * rejecting all that are right for the grown topic would throw much of its input away. Once it has followed a growth it asks after every read,
- * since a key can then come back to a partition, and that record must wait for those which the key had elsewhere.
+ * rejecting all that are right for the grown topic would throw much of its input away. Once it has followed a growth it also asks after a read that has a record
+ * by an older number, since a key can then come back to a partition, and that record must wait for those which the key had elsewhere.
  */
 public final class PartitionCheck {
     /** What growth would do to a stage. */
@@ -53,6 +56,7 @@ public final class PartitionCheck {
     private static final long RECOUNT_NANOS = Duration.ofMillis(50).toNanos();
 
     private final Ports ports;
+    private final Stake stake;
     private final CountWatch counts;
     private final LongSupplier latestSerial;
     private final Runnable onAnswer;
@@ -62,7 +66,7 @@ public final class PartitionCheck {
     private List<Runnable> waiting = new ArrayList<>();
 
     private JobTopology.Input input;
-    private Stake stake;
+    private Partitioner partitioner = Partitioner.NONE;
     private boolean asking;
     private long confirmedSerial;
     private long requestedSerial;
@@ -81,7 +85,7 @@ public final class PartitionCheck {
         this.counts = counts;
         this.ports = ports;
         this.input = input;
-        this.stake = input.state().growths().isEmpty() ? stake : Stake.WRONG_RESULTS;
+        this.stake = stake;
         this.latestSerial = latestSerial;
         this.onAnswer = onAnswer;
         this.backoff = new Backoff(ports.loop());
@@ -93,7 +97,6 @@ public final class PartitionCheck {
         boolean follows = next.topicPartitions() > input.topicPartitions();
         input = next;
         if (follows) {
-            stake = Stake.WRONG_RESULTS;
             counts.onFollowed(next.topicPartitions());
             grown = counts.latest() > next.topicPartitions();
             ask();
@@ -139,12 +142,35 @@ public final class PartitionCheck {
     }
 
     /** Runs an action once a read that has just been answered may be used, which is not while the topic has partitions that the job does not read. */
-    void admit(Runnable use) {
-        if (stake == Stake.WRONG_RESULTS) {
+    void admit(Records records, int partition, Runnable use) {
+        if (stake == Stake.WRONG_RESULTS || mayHaveComeBack(records, partition)) {
             whenUnchanged(use);
         } else {
             use.run();
         }
+    }
+
+    /** Until it has been told, a stage that has followed a growth asks after every read. */
+    void placeBy(Partitioner ofStage) {
+        partitioner = ofStage;
+    }
+
+    /** A record that the present number puts in its partition stays in its source, whatever the next number is. */
+    private boolean mayHaveComeBack(Records records, int partition) {
+        if (input.state().growths().isEmpty()) {
+            return false;
+        }
+        int partitions = input.topicPartitions();
+        for (int i = 0; i < records.count(); i++) {
+            int length = records.keyLengths()[i];
+            if (partitioner == Partitioner.NONE
+                    || length < 1
+                    || Keys.partition(partitioner, records.data(), records.keyStarts()[i], length, partitions)
+                            != partition) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Runs an action once the brokers have denied that the topic has grown. If it has, the action never runs. */

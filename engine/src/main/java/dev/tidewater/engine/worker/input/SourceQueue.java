@@ -18,8 +18,11 @@ final class SourceQueue {
 
     /** The first batch with no turn. */
     InputQueue.@Nullable Share next() {
-        return admitted == queue.shares().size()
-                ? null
+        if (admitted == queue.shares().size()) {
+            return null;
+        }
+        return admitted == 0
+                ? queue.shares().getFirst()
                 : queue.shares().stream().skip(admitted).findFirst().orElseThrow();
     }
 
