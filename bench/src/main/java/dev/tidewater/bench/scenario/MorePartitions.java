@@ -2,7 +2,6 @@ package dev.tidewater.bench.scenario;
 
 import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.load.WallClock;
-import dev.tidewater.bench.report.Cost;
 import dev.tidewater.bench.report.Stretch;
 import dev.tidewater.bench.report.Words;
 import java.time.Duration;
@@ -13,8 +12,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "more-partitions",
-        description =
-                "The input gains partitions under load: what that adds to p99, and an event's cost before and after.")
+        description = "The input gains partitions under load: what that adds to p99, and an event's cost afterwards.")
 final class MorePartitions extends Scenario {
     private static final long BACKLOG = 1_000_000;
 
@@ -33,7 +31,7 @@ final class MorePartitions extends Scenario {
     @Option(
             names = "--drain",
             defaultValue = "15s",
-            description = "How long draining a backlog is measured, before and after.")
+            description = "How long draining a backlog is measured at the end.")
     Duration drain;
 
     @Override
@@ -48,9 +46,7 @@ final class MorePartitions extends Scenario {
 
     @Override
     void play(Run run) throws InterruptedException {
-        Stretch drainBefore = drainBacklog(run);
-        double rate = Opening.warmUp(run, options);
-        Stretch before = run.steady(rate);
+        run.settleIn();
         if (partitions != options.partitions) {
             run.engine().announcePartitions(partitions);
         }
@@ -60,22 +56,9 @@ final class MorePartitions extends Scenario {
             }
             run.load().give(new Cue.Spread(partitions, WallClock.micros(), TimeUnit.MICROSECONDS.convert(gap)));
         });
-        compare(run, "steady", before, run.watch("afterwards", Stretch.Kind.HOLD, options.steady));
-        compare(run, "draining", drainBefore, drainBacklog(run));
-    }
-
-    private Stretch drainBacklog(Run run) throws InterruptedException {
-        return Throughput.drainBacklog(run, options, BACKLOG, drain);
-    }
-
-    private static void compare(Run run, String name, Stretch before, Stretch after) {
-        run.note(Words.format(
-                "an event's cost, %s: %s before, and %s after", name, describe(before.cost()), describe(after.cost())));
-    }
-
-    private static String describe(Cost cost) {
-        return Words.format(
-                "%.1f µs of the workers and %.1f of the brokers",
-                1e6 * cost.workerCpuSeconds() / cost.events(), 1e6 * cost.brokerCpuSeconds() / cost.events());
+        run.watch("afterwards", Stretch.Kind.HOLD, options.steady);
+        if (!drain.isZero()) {
+            Throughput.drainBacklog(run, options, BACKLOG, drain);
+        }
     }
 }
