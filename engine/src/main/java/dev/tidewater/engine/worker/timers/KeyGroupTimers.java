@@ -168,17 +168,25 @@ final class KeyGroupTimers {
         return found >= 0;
     }
 
-    /** Moves the horizon on until it has passed so many timers that are not shown yet. If that needs a load, it goes on after that. */
-    void readOn(int timers, Runnable onLoaded) {
+    /** Moves the horizon on until it has passed so many timers that are not shown yet. Returns false if that needs a {@link #load}. */
+    boolean readOn(int timers) {
         while (unshownCount() < timers && unshownBytes + droppedBytes <= MOST_NEAR_BYTES && !isAtEnd()) {
             CachedKey cached = cache.key(key);
             PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
             if (!cache.knows(cached, LoadedPages.NONE, query)) {
-                load(cached, timers, onLoaded);
-                return;
+                return false;
             }
             cache.answer(cached, LoadedPages.NONE, query, 0).forEach(this::take);
         }
+        return true;
+    }
+
+    boolean isLoading() {
+        return loading;
+    }
+
+    boolean hasLargeKeys() {
+        return Math.max(droppedBytes, unshownBytes) > MOST_NEAR_BYTES;
     }
 
     /** Whether a key may have a timer whose name is before a bound. */
@@ -209,17 +217,13 @@ final class KeyGroupTimers {
         return isAtEnd() ? Long.MAX_VALUE : KeyedTimer.timeOf(horizon);
     }
 
-    private void load(CachedKey cached, int timers, Runnable onLoaded) {
-        if (!loading) {
-            loading = true;
-            int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN;
-            cache.load(cached, new PageQuery(key, horizon, end, bytes), () -> {
-                loading = false;
-                // At once, since a small cache might drop the pages before the range's next turn.
-                readOn(timers, onLoaded);
-                onLoaded.run();
-            });
-        }
+    void load(Runnable onLoaded) {
+        loading = true;
+        int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN;
+        cache.load(cache.key(key), new PageQuery(key, horizon, end, bytes), () -> {
+            loading = false;
+            onLoaded.run();
+        });
     }
 
     private void take(Page page) {

@@ -22,6 +22,9 @@ public final class TimerQueue {
     /** How many timers a grain is to know beyond those that it has shown, so that a look ahead seldom waits for it. */
     private static final int TIMERS_AHEAD = KeyGroupTimers.MOST_NEAR / 2;
 
+    /** A load brings a whole timer, however large its key. So only these few go together while the keys may be large. */
+    private static final int CAUTIOUS_LOADS = 4;
+
     private final int firstGrain;
     private final KeyGroupTimers[] grains;
     private final TimeOfDay clock;
@@ -32,6 +35,10 @@ public final class TimerQueue {
 
     private final long[] unshownMillis;
     private int first;
+    private int loadsInFlight;
+
+    private long loadsDone;
+private boolean hasLargeKeys;
 
     /** @param wake runs when timers that were not in memory have come */
     public TimerQueue(RangeCache cache, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
@@ -135,16 +142,31 @@ public final class TimerQueue {
     }
 
     private void readOn(int index) {
-        if (grains[index].unshownCount() < TIMERS_AHEAD) {
-            grains[index].readOn(TIMERS_AHEAD, () -> {
-                reorder(index);
+        KeyGroupTimers grain = grains[index];
+        if (grain.unshownCount() >= TIMERS_AHEAD) {
+            return;
+        }
+        if (!grain.readOn(TIMERS_AHEAD)
+                && !grain.isLoading()
+                && hasRoomForALoad()) {
+            loadsInFlight++;
+            grain.load(() -> {
+                loadsInFlight--;
+                // At once, since a small cache might drop the pages before the range's next turn.
+                readOn(index);
+                loadsDone++;
+hasLargeKeys |= grain.hasLargeKeys();
                 wake.run();
             });
-            reorder(index);
         }
+        reorder(index);
     }
 
-    private void reorder(int index) {
+    private boolean hasRoomForALoad() {
+return loadsInFlight < CAUTIOUS_LOADS || (loadsDone >= CAUTIOUS_LOADS && !hasLargeKeys);
+}
+
+private void reorder(int index) {
         unshownMillis[index] = grains[index].unshownMillis();
         long millis = grains[index].earliestMillis();
         if (millis != earliestMillis[index]) {
