@@ -116,6 +116,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
+- [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), and [a third](runs/third-reading-after-f82a90be.md)
 
@@ -443,6 +444,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [FL2](bugs/bug-FL2-slow-links-fence-many-workers.md). When many links to the brokers are slow, workers are fenced in vain
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
 - [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
+- [ST1](bugs/bug-ST1-offsets-from-a-spreadsheet.md). A spreadsheet's offsets were misread
+- [ST2](bugs/bug-ST2-wrong-counts-on-a-mirror.md). Two ways to wrong counts on a mirror
+- [ST3](bugs/bug-ST3-settings-that-kafka-never-got.md). Settings of `--kafka-config` that had no effect
 
 **A limit that the guarantees state**
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
