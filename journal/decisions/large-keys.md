@@ -19,4 +19,7 @@ Its horizon is then only a prefix, which may sort before timers that have fired.
 
 **No new format.** Readers already took an index entry as a bound. Keys and names of up to 128 bytes are written as before, and their timers behave as before.
 
-**What is left.** Timers of one instant whose keys share a long prefix have no short separator. A new owner asks for the first timer of all its key groups at once, whatever their size.
+**Few loads at once.** A new owner asked for the first timer of all its key groups together. With 1,500 timers of 700 kB in 16 ranges, that exhausted 512 MB after a kill, and again after a restart.
+A range now has four such loads under way, and more only once four have ended without a large key. That costs a new owner of ordinary timers one more round trip.
+
+**What is left.** Timers of one instant whose keys share a long prefix have no short separator. A range whose first four key groups begin with small keys still asks for the other sixty at once.

@@ -38,7 +38,7 @@ public final class TimerQueue {
     private int loadsInFlight;
 
     private long loadsDone;
-private boolean hasLargeKeys;
+    private boolean hasLargeKeys;
 
     /** @param wake runs when timers that were not in memory have come */
     public TimerQueue(RangeCache cache, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
@@ -146,16 +146,14 @@ private boolean hasLargeKeys;
         if (grain.unshownCount() >= TIMERS_AHEAD) {
             return;
         }
-        if (!grain.readOn(TIMERS_AHEAD)
-                && !grain.isLoading()
-                && hasRoomForALoad()) {
+        if (!grain.readOn(TIMERS_AHEAD) && !grain.isLoading() && hasRoomForALoad()) {
             loadsInFlight++;
             grain.load(() -> {
                 loadsInFlight--;
                 // At once, since a small cache might drop the pages before the range's next turn.
                 readOn(index);
                 loadsDone++;
-hasLargeKeys |= grain.hasLargeKeys();
+                hasLargeKeys |= grain.hasLargeKeys();
                 wake.run();
             });
         }
@@ -163,10 +161,10 @@ hasLargeKeys |= grain.hasLargeKeys();
     }
 
     private boolean hasRoomForALoad() {
-return loadsInFlight < CAUTIOUS_LOADS || (loadsDone >= CAUTIOUS_LOADS && !hasLargeKeys);
-}
+        return loadsInFlight < CAUTIOUS_LOADS || (loadsDone >= CAUTIOUS_LOADS && !hasLargeKeys);
+    }
 
-private void reorder(int index) {
+    private void reorder(int index) {
         unshownMillis[index] = grains[index].unshownMillis();
         long millis = grains[index].earliestMillis();
         if (millis != earliestMillis[index]) {
