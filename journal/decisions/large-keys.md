@@ -21,5 +21,6 @@ Its horizon is then only a prefix, which may sort before timers that have fired.
 
 **Few loads at once.** A new owner asked for the first timer of all its key groups together. With 1,500 timers of 700 kB in 16 ranges, that exhausted 512 MB after a kill, and again after a restart.
 A range now has four such loads under way, and more only once four have ended without a large key. That costs a new owner of ordinary timers one more round trip.
+From the same stored state all 1,500 then fired, in about six minutes on crowded cores.
 
 **What is left.** Timers of one instant whose keys share a long prefix have no short separator. A range whose first four key groups begin with small keys still asks for the other sixty at once.

@@ -168,7 +168,7 @@ class GrowingInputTest {
     void aHeldRecordCountsAlthoughAnotherRangeHadPassedItAtAFurtherGrowth() {
         startCounting();
         grow(6);
-        produceByFive("0 0");
+        produceByFive(1, "0 0");
         world.timeline().runFor(5 * SECONDS);
         grow(12);
         world.timeline().runFor(5 * SECONDS);
@@ -186,7 +186,7 @@ class GrowingInputTest {
         produce(5, senders.keyIn(0), "fits no number");
         await("its rejection", () -> deadLetters.size() == 1);
 
-        produceByFive("fits five");
+        produceByFive(0, "fits five");
         assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater follow-input --stage tallied");
         senders.send(0, senders.keyIn(1));
         await("another range's event", () -> counted.size() == 1);
@@ -202,7 +202,7 @@ class GrowingInputTest {
         startCounting();
         assertThat(follow(true, 6).text()).contains("goes from 4 to 6");
         grow(6);
-        produceByFive("stray");
+        produceByFive(0, "stray");
         await("its rejection", () -> deadLetters.size() == 1);
     }
 
@@ -211,7 +211,7 @@ class GrowingInputTest {
         startCounting();
         follow(true, 60);
         grow(6);
-        produceByFive("in doubt");
+        produceByFive(0, "in doubt");
         world.timeline().runFor(10 * SECONDS);
         assertThat(awaitProblem(InputProblem.INPUT_GREW).text()).contains("had 5 partitions");
         assertThat(deadLetters).isEmpty();
@@ -377,9 +377,14 @@ class GrowingInputTest {
                 .containsExactlyElementsOf(IntStream.range(0, events).boxed().toList());
     }
 
-    /** A record that five partitions would place, but neither four nor six. */
-    private void produceByFive(String value) {
-        produce(4, keyThat(key -> scenario.partitionOf(key, 5) == 4 && scenario.partitionOf(key, 6) != 4), value);
+    /** A record that five partitions would place, but neither four nor six. Home 0 takes its partition's strays. */
+    private void produceByFive(int home, String value) {
+        produce(
+                4,
+                keyThat(key -> scenario.partitionOf(key) == home
+                        && scenario.partitionOf(key, 5) == 4
+                        && scenario.partitionOf(key, 6) != 4),
+                value);
     }
 
     private static String keyThat(Predicate<String> fits) {
