@@ -112,6 +112,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Leads that nobody has settled](bugs/leads.md)
 - [Checking the tests that changed after 0.1, and the ways out against each other](runs/changed-tests.md)
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
+- [Trims of a topic between stages, on real processes](runs/trims-between-stages.md)
 - [The long runs](runs/long-runs.md), [running the tests](decisions/running-the-tests.md), and [recovering on two cores](decisions/two-cores.md)
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)

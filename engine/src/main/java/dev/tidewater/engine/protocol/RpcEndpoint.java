@@ -163,8 +163,7 @@ public final class RpcEndpoint implements Network.Listener {
 
     private void unpack(Message packed) {
         Optional<Tasks.Kind> kind = packed instanceof Message.Reply(long id, Response.Compressed reply)
-                        && pending.get(id) instanceof Pending call
-                ? kindOfTask(call.request(), reply)
+                ? Optional.ofNullable(pending.get(id)).flatMap(call -> kindOfTask(call.request(), reply))
                 : Optional.empty();
         perform(kind, () -> ifSound(() -> replies.unpack(packed)), message -> message.ifPresent(this::act));
     }
