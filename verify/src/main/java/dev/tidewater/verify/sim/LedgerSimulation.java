@@ -254,7 +254,7 @@ final class LedgerSimulation extends Simulation {
         senders.onMove();
     }
 
-    private void checkOutput(Partition partition, long offset, Entry entry) {
+    private void checkOutput(Partition partition, Entry entry, long producerId) {
         LedgerResult.decode(partition, entry)
                 .filter(_ -> !idReader.drops(partition, entry))
                 .ifPresent(result -> {
@@ -262,19 +262,11 @@ final class LedgerSimulation extends Simulation {
                     if (entry.headers().contains(new Header("truncated", "true"))) {
                         world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
                     }
-                    if (exactlyOnce.check(
-                            result, producerAt(partition, offset), id -> resumptions.hasResumed(partition, id))) {
+                    if (exactlyOnce.check(result, producerId, id -> resumptions.hasResumed(partition, id))) {
                         order.check(partition, result);
                         reads.check(result);
                     }
                 });
-    }
-
-    private long producerAt(Partition partition, long offset) {
-        return cluster.kafka()
-                .partitions(partition.topic())
-                .get(partition.index())
-                .producerAt(offset);
     }
 
     private void storm(long nanos) {
@@ -282,7 +274,7 @@ final class LedgerSimulation extends Simulation {
         cluster.tap(requests::watch);
         twins.listen(new WorkingSetChecker(cluster.store(), oracle)::check);
         cluster.kafka().observe(fences);
-        cluster.kafka().observe(this::checkOutput);
+        cluster.kafka().observeWriters((partition, _, entry, producerId) -> checkOutput(partition, entry, producerId));
         cluster.start();
         senders.start();
         operator.start();

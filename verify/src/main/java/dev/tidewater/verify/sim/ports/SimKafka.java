@@ -31,7 +31,7 @@ public final class SimKafka {
     private final Set<String> offline = new HashSet<>();
     private final Set<String> knownOffline = new HashSet<>();
     private final List<Broker> brokers = new ArrayList<>();
-    private final List<SimPartition.Observer> observers = new ArrayList<>();
+    private final List<SimPartition.WriterObserver> observers = new ArrayList<>();
     private final PartitionStalls partitionStalls;
     private final int firstSequence;
 
@@ -53,6 +53,10 @@ public final class SimKafka {
     }
 
     public void observe(SimPartition.Observer observer) {
+        observeWriters((partition, offset, entry, _) -> observer.onReplicated(partition, offset, entry));
+    }
+
+    public void observeWriters(SimPartition.WriterObserver observer) {
         observers.add(observer);
     }
 
@@ -184,9 +188,9 @@ public final class SimKafka {
         return maxMessageBytes.getOrDefault(topic, SimPartition.DEFAULT_MAX_MESSAGE_BYTES);
     }
 
-    private void announce(Partition partition, long offset, Entry entry) {
-        for (SimPartition.Observer observer : observers) {
-            observer.onReplicated(partition, offset, entry);
+    private void announce(Partition partition, long offset, Entry entry, long producerId) {
+        for (SimPartition.WriterObserver observer : observers) {
+            observer.onReplicated(partition, offset, entry, producerId);
         }
     }
 

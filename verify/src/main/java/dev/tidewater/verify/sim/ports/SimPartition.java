@@ -49,11 +49,16 @@ public final class SimPartition {
         void onReplicated(Partition partition, long offset, Entry entry);
     }
 
+    /** Also learns who wrote a record. That cannot be looked up by the partition's name, which a new topic may have by then. */
+    public interface WriterObserver {
+        void onReplicated(Partition partition, long offset, Entry entry, long producerId);
+    }
+
     private record Waiter(long until, Runnable action) {}
 
     private final World world;
     private final Partition name;
-    private final Observer observer;
+    private final WriterObserver observer;
     private final HiddenRecords hidden = new HiddenRecords();
     private final List<StoredBatch> batches = new ArrayList<>();
     private final ProducerStates producers;
@@ -82,7 +87,7 @@ public final class SimPartition {
     private boolean frozen;
     private @Nullable SimPartition successor;
 
-    SimPartition(World world, Partition name, Observer observer) {
+    SimPartition(World world, Partition name, WriterObserver observer) {
         this.world = world;
         this.name = name;
         this.observer = observer;
@@ -246,7 +251,7 @@ public final class SimPartition {
         while (replicatedBatches < Math.min(count, batches.size())) {
             StoredBatch batch = batches.get(replicatedBatches++);
             for (int i = 0; i < batch.entries().size(); i++) {
-                observer.onReplicated(name, batch.base() + i, batch.entries().get(i));
+                observer.onReplicated(name, batch.base() + i, batch.entries().get(i), batch.producerId());
             }
         }
         List<Waiter> waiting = writers;
@@ -294,7 +299,7 @@ public final class SimPartition {
      * @param misleadsWriters if not, what is written to the copy goes to this partition
      */
     SimPartition frozenCopy(boolean misleadsWriters) {
-        SimPartition copy = new SimPartition(world, name, (_, _, _) -> {});
+        SimPartition copy = new SimPartition(world, name, (_, _, _, _) -> {});
         copy.batches.addAll(batches);
         producers.copyTo(copy.producers);
         copy.epochEnds.addAll(epochEnds);
