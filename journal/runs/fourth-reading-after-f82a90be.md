@@ -1,0 +1,37 @@
+# A fourth reading of the changes since `f82a90be`
+
+A tester who wrote none of these changes read what [the third reading](third-reading-after-f82a90be.md) had left out, and gave [the outside check](../../promises/README.md#changes) a third job.
+Everything ran on four crowded cores, so no time here is a measurement. The *trial build* was `08857d88` with `a7e5b1b9`, `471dd4e2`, `edc72994`, `e97a9efa`, `ad1f7d80` and `71720f4b` merged in.
+It had growing tables, combining, chaining, local plans, the new rules for slow workers, and Kafka's I/O on the loop. Later changes were not checked from outside.
+
+## Found by reading
+[ST1](../bugs/bug-ST1-offsets-from-a-spreadsheet.md), [ST2](../bugs/bug-ST2-wrong-counts-on-a-mirror.md) and [ST3](../bugs/bug-ST3-settings-that-kafka-never-got.md) are fixed.
+One guess was wrong: `--start group:` does refuse a group that is rebalancing, since Kafka still shows its assignments. `GivenOffsetsIT` now says so.
+
+## Failed runs
+| run | what happened | outcome |
+| --- | --- | --- |
+| `promises/check.sh 6102 40 changes` on `45f636bb` | PR3 and PR92: a meter's events came out of order in the added stage | The new judge was wrong. It asked for an order across different keys and partitions of an output. It now asks within each key, and the same record passes: 30 faults, 55,246 usages, and topics trimmed |
+| `promises/check.sh 6104 40 changes` on the trial build | PR94: nothing was trimmed. All other promises held, through 26 faults and 54,634 usages, while a table and its stream grew from 6 partitions to 9 and 18 | To save five minutes, the check made the leader's clock leap, which also timed out the leader's requests to Kafka. That is the likely cause, and it is not proved. The check waits again, as in seed 6102 |
+| `simulate`, seeds 580, 832, 1206, 1595 and 1927 on `08857d88` | The checker crashed | The fix of [K67](../bugs/bug-K67-checkers-that-excuse-too-much.md) looked up a record's producer in a topic that had been created again. It now comes with the record |
+
+In seed 6104 the change of the graph began over a minute late. The new workers' check of the stored state kept losing a race with the journal's trims, and tried again only every 12 s. That run has `snapshot-age=6s`. This is not mended.
+
+## Runs that passed
+| run | |
+| --- | --- |
+| `promises/check.sh 6103 0 earlier-data`, from `f82a90be` to `2af26393`, with `RATE=200` and `SHRINK=4` | 13 faults and 28,173 events. A second job started from the earlier build's savepoint |
+| `promises/check.sh 6106 0 slow-machines,coming-home` on the trial build, with `RATE=150` and `SHRINK=4` | 11 faults, 30 orders and 38,988 events |
+| `check.sh doctor` on the record of 6102 | The judge named the right promise for each of 15 spoilings. The one for PR105 was added later, and has not run |
+| `simulate` with the narrower checkers | `OUTPUTS` 150 from seed 1, and 24 each of `LEDGER`, `STALLS` and `OUTPUT_IDS` from seed 130000 |
+
+Only read, with nothing found: the codecs for schema registries, `ExcessSearches`, and the wait for a scheduled savepoint. No run had a registry, a real login, or workers with skewed clocks in a join.
+`chaos` was not run, so its narrower rule for blocks has only unit tests.
+
+## Tests and models that had changed
+| change | verdict |
+| --- | --- |
+| `FalseAlarms` joins records in parts | Stricter. It used to pass over a decision that was written in parts |
+| `growth.pml`: marks from several sources, and reads that need no question | Sound as modelled. Its denial never lags, and it has only two growths |
+| `GrowingInputTest` | Stricter: no dead letter, where it allowed a dozen for each worker |
+| `StagedCounts.saveAndLoseTheJob` and `LogTap.through` | As strict. No assertion changed |
