@@ -58,7 +58,8 @@ After 17 minutes of bursts on separate machines, the next quarter hour made ever
 A meter reads two of its pages only when a quarter hour begins, so the clock took them for idle, and the bursts' pages pushed them out.
 
 A page is now *on its key's way* if many keys' loads began at the same name (`CommonNames`), or if it follows such a page. Those may keep half of a range's cache, and go first into a working set.
-A key loses them in one round of 256, in case it has stopped. In `PagesOnTheWayTest`, 1,000 keys missed 2,000 times at every step before, and 33 to 79 times after. That was not repeated on separate machines.
+A key loses them in one round of 256, in case it has stopped. In `PagesOnTheWayTest`, 1,000 keys missed 2,000 times at every step before, and 33 to 79 times after.
+On real processes, with 8,000 meters and a cache of 27 MiB, the 15 s after 20 s of bursts had 16,769 misses at `45f6051f` and 4,954 after (one run each). It was not repeated on separate machines.
 
 We first also marked any page in which a key had moved forwards. Random reads do that by chance, and the third step had 321 misses. Keys that walk at names of their own get no protection, but they do not all miss together either.
 
