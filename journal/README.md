@@ -85,7 +85,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
 - [Bills, orders and returns](decisions/bills-in-a-move.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
-- [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md)
+- [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md), and [its cost at a steady rate](decisions/cost-at-a-steady-rate.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
