@@ -41,7 +41,7 @@ Logging a bound on the clock would be stricter than these rules, but results wou
 It confirmed an end at 7.270 by its clock. A change and then an event were sent just after that, and the event was read at 7.266 by the other clock. The mark freed the event without the change.
 In that seed the lead came from the simulator, whose monotonic clocks run up to 5 ms ahead within a busy step. A suspension of 4 ms does the same, as
 `anEventSeesTheRowJustBeforeItThoughOneWorkersClockIsALittleBehind` shows. A mark now names a time 5 ms before its question, and a round comes at least 6 ms after the read that asks for it.
-That should add about 5 ms to a join's latency. The table above is from before this change, and was not measured again.
+In the virtual time of `StagesInAGrowTest`, that raises the mean latency from 87 to 95 ms, and the longest from 158 to 160. The table above is from before this change, and was not measured again.
 
 **"A timestamp that is 5 ms older than its record's arrival is from a wrong clock."** [A second reading](../runs/second-reading-after-f82a90be.md) saw 2 of 13,040 events get a later row on a crowded machine.
 A sound sender takes longer than that whenever it lingers or lacks a core. The join then disbelieved the stamp, and showed the event any change that was read up to 100 ms after it.
