@@ -84,6 +84,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Reading a whole history](decisions/whole-histories.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
 - [Bills, orders and returns](decisions/bills-in-a-move.md)
+- [A weak old owner](decisions/weak-old-owners.md)
+- [What a miss costs the events around it](decisions/around-a-miss.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md)
 
@@ -113,6 +115,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Leads that nobody has settled](bugs/leads.md)
 - [Checking the tests that changed after 0.1, and the ways out against each other](runs/changed-tests.md)
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
+- [Trims of a topic between stages, on real processes](runs/trims-between-stages.md)
 - [The long runs](runs/long-runs.md), [running the tests](decisions/running-the-tests.md), and [recovering on two cores](decisions/two-cores.md)
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)

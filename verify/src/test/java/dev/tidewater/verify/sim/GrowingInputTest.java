@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,20 @@ class GrowingInputTest {
     }
 
     @Test
+    void aHeldRecordCountsAlthoughAnotherRangeHadPassedItAtAFurtherGrowth() {
+        startCounting();
+        grow(6);
+        produceByFive(1, "0 0");
+        world.timeline().runFor(5 * SECONDS);
+        grow(12);
+        world.timeline().runFor(5 * SECONDS);
+
+        follow(true, 5);
+        awaitNoProblem();
+        assertCountedOnce(1);
+    }
+
+    @Test
     void aStrayThatFitsANumberInBetweenHoldsOnlyItsRangeUntilTheAdviceIsFollowed() {
         startCounting();
         grow(6);
@@ -171,7 +186,7 @@ class GrowingInputTest {
         produce(5, senders.keyIn(0), "fits no number");
         await("its rejection", () -> deadLetters.size() == 1);
 
-        produceByFive("fits five");
+        produceByFive(0, "fits five");
         assertThat(awaitProblem(InputProblem.INPUT_GREW).remedy()).contains("tidewater follow-input --stage tallied");
         senders.send(0, senders.keyIn(1));
         await("another range's event", () -> counted.size() == 1);
@@ -187,7 +202,7 @@ class GrowingInputTest {
         startCounting();
         assertThat(follow(true, 6).text()).contains("goes from 4 to 6");
         grow(6);
-        produceByFive("stray");
+        produceByFive(0, "stray");
         await("its rejection", () -> deadLetters.size() == 1);
     }
 
@@ -196,7 +211,7 @@ class GrowingInputTest {
         startCounting();
         follow(true, 60);
         grow(6);
-        produceByFive("in doubt");
+        produceByFive(0, "in doubt");
         world.timeline().runFor(10 * SECONDS);
         assertThat(awaitProblem(InputProblem.INPUT_GREW).text()).contains("had 5 partitions");
         assertThat(deadLetters).isEmpty();
@@ -216,6 +231,23 @@ class GrowingInputTest {
         assertThat(checker.missingEvent()).isPresent();
         assertThat(follow(false).text()).contains("back in a partition").doesNotContain("may have missed");
         assertThat(follow(true).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        awaitResults();
+    }
+
+    @Test
+    void aKeyThatComesBackBeforeTheJobHasNoticedDoesNotOvertakeItself() {
+        startTallies();
+        grow(6);
+        senders.learnNow();
+        awaitNoProblem();
+        String key = keyThat(each -> scenario.partitionOf(each, 6) == 4 && scenario.partitionOf(each, 8) == 0);
+
+        senders.send(0, key);
+        grow(8);
+        senders.learnNow();
+        senders.send(0, key);
+        world.timeline().runFor(5 * SECONDS);
+        follow(true);
         awaitResults();
     }
 
@@ -345,14 +377,22 @@ class GrowingInputTest {
                 .containsExactlyElementsOf(IntStream.range(0, events).boxed().toList());
     }
 
-    /** A record that five partitions would place, but neither four nor six. */
-    private void produceByFive(String value) {
-        String key = IntStream.iterate(0, number -> number + 1)
+    /** A record that five partitions would place, but neither four nor six. Home 0 takes its partition's strays. */
+    private void produceByFive(int home, String value) {
+        produce(
+                4,
+                keyThat(key -> scenario.partitionOf(key) == home
+                        && scenario.partitionOf(key, 5) == 4
+                        && scenario.partitionOf(key, 6) != 4),
+                value);
+    }
+
+    private static String keyThat(Predicate<String> fits) {
+        return IntStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> "k" + number)
-                .filter(each -> scenario.partitionOf(each, 5) == 4 && scenario.partitionOf(each, 6) != 4)
+                .filter(fits)
                 .findFirst()
                 .orElseThrow();
-        produce(4, key, value);
     }
 
     private void start(Job job) {
