@@ -74,13 +74,15 @@ class GrowingInputTest {
         startTallies();
         grow(8);
         awaitNoProblem();
-        String key = senders.keyIn(5);
-
-        for (int broker = 0; broker < SimKafka.BROKERS; broker++) {
-            Runnable end = cluster.kafka().broker(broker).depose();
-            senders.send(broker, key);
-            senders.learn(broker);
-            senders.send(broker, key);
+        // Whether a worker is misled is a matter of chance, so each broker is deposed for each new partition.
+        for (int producer = 0; producer < 4 * SimKafka.BROKERS; producer++) {
+            String key = senders.keyIn(4 + producer / SimKafka.BROKERS);
+            Runnable end = cluster.kafka().broker(producer % SimKafka.BROKERS).depose();
+            // A read that is already waiting would still be given the first record.
+            world.timeline().runFor(600 * MILLIS);
+            senders.send(producer, key);
+            senders.learn(producer);
+            senders.send(producer, key);
             awaitResults();
             end.run();
         }
