@@ -57,3 +57,11 @@ that the owners will return, and every real loss would pay for the wait. What a 
 each plan moves only that worker's own keys, and waiting would keep them on the store for longer.
 
 None of this has been run at full size.
+
+## The planner's time
+Thread time in ms on the tests' `Fleet`, with as many partitions as workers at the peak. Each is the median of five plans in a warm JVM. Nothing grows much faster than the fleet.
+
+| workers at the peak | grow from 5/8 | shrink to 5/8 | a third is lost | a third is rescued | one is drained under a skew |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 320 | 5 | 6 | 3 | 7 | 14 |
+| 960 | 33 | 20 | 12 | 20 | 38 |
