@@ -100,7 +100,14 @@ public final class CachedKey {
         retained = isRetained;
         if (!isRetained) {
             dropBulk();
+            listIfOpen();
         }
+    }
+
+    /** Thousands of keys can have calls waiting, and each step would otherwise look at them all. Returns whether this is one. */
+    boolean unlistWhileRetained() {
+        isListedAsOpen &= !retained;
+        return retained;
     }
 
     void dropBulk() {
@@ -161,11 +168,15 @@ public final class CachedKey {
             pages = flat == null ? new RecentCells(1) : FlatPages.open(flat, share.memory.editor.names);
             share.account(pages.footprint());
         }
-        if (!isListedAsOpen && isFew(pages)) {
+        listIfOpen();
+        return pages;
+    }
+
+    private void listIfOpen() {
+        if (!isListedAsOpen && pages != null && isFew(pages)) {
             isListedAsOpen = true;
             share.onOpened(this);
         }
-        return pages;
     }
 
     /** Something to read its pages from, for a pass over many keys that should leave them flat. */
