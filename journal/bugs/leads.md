@@ -22,5 +22,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Seen while a test was written**
 - With 8 partitions on 3 workers, the worker of `ReturnUnderBacklogTest` gets its whole partitions back, but not its part of a split one.
 - With files of a few bytes, as only tests set, and over 32 layers, `CompactionPlanner` cuts down to single hashes and exhausts the heap. `SstView.bytes()` counts each layer as at least one byte.
-- `LEDGER` seed 580 at `edc72994` throws in the simulator itself. `LedgerSimulation.producerAt` looks a record up in a partition that is empty, probably because its topic has just been replaced.
 - A rescue still waits until no state is moving anywhere in the job, also for a hot key on a worker that has no part in that move.
