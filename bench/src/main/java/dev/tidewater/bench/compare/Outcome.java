@@ -51,6 +51,7 @@ record Outcome(
     static String title(String engine) {
         return switch (engine) {
             case "tidewater" -> "Tidewater";
+            case "earlier" -> "Tidewater, earlier";
             case "flink" -> "Flink, RocksDB";
             case "flink-forst" -> "Flink, ForSt";
             case "streams" -> "Kafka Streams";

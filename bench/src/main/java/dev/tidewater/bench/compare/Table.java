@@ -1,7 +1,5 @@
 package dev.tidewater.bench.compare;
 
-import static dev.tidewater.bench.compare.Compare.RESCALE;
-import static dev.tidewater.bench.compare.Compare.THROUGHPUT;
 import static dev.tidewater.bench.report.Words.format;
 import static java.util.stream.Collectors.joining;
 
@@ -16,38 +14,45 @@ import java.util.function.ToDoubleFunction;
 /** The figures in Markdown: a column for each engine, and in each cell the median run and the range of all. */
 record Table(List<String> engines, List<Outcome> outcomes) {
     private static final List<Row> ROWS = List.of(
-            new Row("**added p99**, worse of grow and shrink, ms", RESCALE, run -> run.figure("added_p99_ms")),
-            new Row("added p99, grow, ms", RESCALE, in("grow", Table::addedP99)),
-            new Row("added p99, shrink, ms", RESCALE, in("shrink", Table::addedP99)),
-            new Row("added p99, no rescale, ms", RESCALE, run -> run.figure("control_ms")),
-            new Row("steady p99, ms", RESCALE, run -> run.figure("steady_p99_ms")),
-            new Row("longest latency, grow, ms", RESCALE, in("grow", (run, grow) -> run.worstMillis(grow, 100))),
+            new Row("**added p99**, worse of grow and shrink, ms", run -> run.figure("added_p99_ms")),
+            new Row("added p99, grow, ms", in("grow", Table::addedP99)),
+            new Row("added p99, shrink, ms", in("shrink", Table::addedP99)),
+            new Row("added p99, no rescale, ms", run -> run.figure("control_ms")),
+            new Row("steady p99, ms", run -> run.figure("steady_p99_ms")),
+            new Row("longest latency, grow, ms", in("grow", (run, grow) -> run.worstMillis(grow, 100))),
+            new Row("longest latency, shrink, ms", in("shrink", (run, shrink) -> run.worstMillis(shrink, 100))),
+            new Row("longest latency, kill, ms", run -> run.figure("longest_wait_after_the_failure_ms")),
+            new Row("new workers carry their share after, s", in("grow", (_, grow) -> grow.secondsToCarry())),
+            new Row("grow done after, s", in("grow", (_, grow) -> grow.secondsToFinish())),
+            new Row("shrink done after, s", in("shrink", (_, shrink) -> shrink.secondsToFinish())),
             new Row(
-                    "longest latency, shrink, ms",
-                    RESCALE,
-                    in("shrink", (run, shrink) -> run.worstMillis(shrink, 100))),
-            new Row("longest latency, kill, ms", RESCALE, run -> run.figure("longest_wait_after_the_failure_ms")),
-            new Row("new workers carry their share after, s", RESCALE, in("grow", (_, grow) -> grow.secondsToCarry())),
-            new Row("grow done after, s", RESCALE, in("grow", (_, grow) -> grow.secondsToFinish())),
-            new Row("shrink done after, s", RESCALE, in("shrink", (_, shrink) -> shrink.secondsToFinish())),
-            new Row("workers' cores, steady", RESCALE, run -> run.figure("cores")),
-            new Row("broker's cores, steady", RESCALE, in("steady", (_, steady) -> brokerCores(steady))),
-            new Row("broker bytes an event, steady", RESCALE, run -> run.figure("broker_bytes_an_event")),
+                    "workers' cores, steady",
+                    in("steady", (_, steady) -> steady.cost().workerCores())),
+            new Row("broker's cores, steady", in("steady", (_, steady) -> brokerCores(steady))),
+            new Row(
+                    "broker bytes an event, steady",
+                    in(
+                            "steady",
+                            (_, steady) -> (double) steady.cost().brokerBytes()
+                                    / steady.cost().events())),
+            new Row(
+                    "events per worker CPU-second, steady",
+                    in(
+                            "steady",
+                            (_, steady) ->
+                                    steady.cost().events() / steady.cost().workerCpuSeconds())),
             new Row(
                     "**events per worker CPU-second**, draining",
-                    THROUGHPUT,
                     run -> run.figure("draining_events_per_worker_cpu_second")),
             new Row(
                     "events per worker CPU-second, p99 under 500 ms",
-                    THROUGHPUT,
                     run -> run.figure("held_events_per_worker_cpu_second")),
             new Row(
                     "events a second, draining",
-                    THROUGHPUT,
                     in("backlog", (_, all) -> all.cost().eventsPerSecond())),
-            new Row("broker's cores, draining", THROUGHPUT, in("backlog", (_, all) -> brokerCores(all))));
+            new Row("broker's cores, draining", in("backlog", (_, all) -> brokerCores(all))));
 
-    private record Row(String label, String scenario, ToDoubleFunction<Outcome> figure) {}
+    private record Row(String label, ToDoubleFunction<Outcome> figure) {}
 
     /** @param commands each scenario's options */
     String markdown(Map<String, String> commands, List<String> settings, boolean fsync) {
@@ -96,7 +101,7 @@ record Table(List<String> engines, List<Outcome> outcomes) {
             return new double[0];
         }
         return runsOf(engine).stream()
-                .filter(run -> run.counts() && run.scenario().equals(row.scenario()))
+                .filter(Outcome::counts)
                 .mapToDouble(row.figure())
                 .filter(Double::isFinite)
                 .sorted()

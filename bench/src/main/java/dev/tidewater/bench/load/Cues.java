@@ -38,7 +38,8 @@ final class Cues {
     }
 
     int shardsAt(Cue.Milestone milestone) {
-        return (int) ready.stream().filter(shard -> shard.milestone() == milestone).count();
+        return (int)
+                ready.stream().filter(shard -> shard.milestone() == milestone).count();
     }
 
     void step() {

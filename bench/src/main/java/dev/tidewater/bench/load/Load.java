@@ -125,7 +125,8 @@ public final class Load implements Workload {
 
     @Override
     public int shardsBefore(Cue.Milestone milestone) {
-        return cues.map(heard -> spec.shard().count() - heard.shardsAt(milestone)).orElse(0);
+        return cues.map(heard -> spec.shard().count() - heard.shardsAt(milestone))
+                .orElse(0);
     }
 
     @Override

@@ -5,11 +5,20 @@ import dev.tidewater.bench.report.Stretch;
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "grow-shrink-kill",
         description = "Grow, shrink, then kill a worker: all that 'compare' charts, in one run.")
 final class GrowShrinkKill extends Scenario {
+    // Saves loading a large history a second time for 'throughput'. Off by default, since 'compare' runs that scenario
+    // by itself. bench/peers/side-by-side turns it on. See journal/decisions/fair-peers.md.
+    @Option(
+            names = "--drain",
+            defaultValue = "0s",
+            description = "First measure the draining of a backlog for this long.")
+    Duration drain;
+
     /** As in other scenarios it is one second into the grow, which here comes after a lead-in. */
     @Override
     Map<String, String> defaults() {
@@ -23,11 +32,17 @@ final class GrowShrinkKill extends Scenario {
 
     @Override
     void play(Run run) throws InterruptedException {
+        if (drain.toSeconds() > 0) {
+            Throughput.drainBacklog(run, options, Throughput.USUAL_BACKLOG, drain);
+        }
         run.settleIn();
         leadIn(run);
         run.rescale(options.workers, options.peak);
+        // An engine may still be catching up, and those events would wait through the next command too.
+        run.awaitNoBacklog();
         leadIn(run);
         run.rescale(options.peak, options.workers);
+        run.awaitNoBacklog();
         run.control();
         leadIn(run);
         run.disturb("kill a worker", Stretch.Kind.FAILOVER, () -> {

@@ -169,6 +169,12 @@ final class Options {
     @Option(names = "--engine", defaultValue = "tidewater", description = "The stream processor to measure.")
     String engine;
 
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "The launcher of another checkout of Tidewater, to measure that one.")
+    Path launcher = home().resolve("tidewater");
+
     @Option(names = "--partitions", defaultValue = "40", description = "Of each of the job's topics.")
     int partitions;
 
@@ -271,6 +277,7 @@ final class Options {
 
     void validate() {
         handicaps.validate();
+        require(Files.isExecutable(launcher), "there is no launcher at " + launcher);
         require(rate > 0 && (lanes == null || lanes > 0), "--rate and --lanes must be positive");
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
@@ -295,7 +302,7 @@ final class Options {
         List<String> jvmOptions = new ArrayList<>(handicaps.workerJvmOptions(clusterDirectory));
         jvmOptions.addAll(workerJvmOptions);
         return new EngineSpec(
-                home().resolve("tidewater"),
+                launcher.toAbsolutePath(),
                 clusterDirectory,
                 job,
                 partitions,

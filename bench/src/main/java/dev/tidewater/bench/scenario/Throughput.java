@@ -14,10 +14,15 @@ import picocli.CommandLine.Option;
         name = "throughput",
         description = "Events per worker CPU-second: draining a backlog, and at a rate held with p99 under 500 ms.")
 final class Throughput extends Scenario {
+    static final long USUAL_BACKLOG = 1_000_000;
+
     private static final int ATTEMPTS = 6;
     private static final double STEP_DOWN = 0.8;
 
-    @Option(names = "--backlog", defaultValue = "1000000", description = "Events kept waiting while the engine drains.")
+    @Option(
+            names = "--backlog",
+            defaultValue = "" + USUAL_BACKLOG,
+            description = "Events kept waiting while the engine drains.")
     long backlog;
 
     @Option(names = "--drain", defaultValue = "30s", description = "How long draining is measured.")
@@ -46,6 +51,15 @@ final class Throughput extends Scenario {
 
     @Override
     void play(Run run) throws InterruptedException {
+        double drainRate = drainBacklog(run, options, backlog, drain);
+        double rate = holdRate != null ? holdRate : STEP_DOWN * drainRate;
+        for (int attempt = 0; attempt < ATTEMPTS && hold.toSeconds() > 0 && !holds(run, rate); attempt++) {
+            rate *= STEP_DOWN;
+        }
+    }
+
+    /** Returns the events a second, once all have been answered. */
+    static double drainBacklog(Run run, Options options, long backlog, Duration drain) throws InterruptedException {
         run.announce("Draining a backlog that is topped up as it shrinks");
         run.load().give(new Cue.Backlog(backlog));
         run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);
@@ -55,10 +69,7 @@ final class Throughput extends Scenario {
             run.note("caveat: the sender could not keep up a backlog, so the engine can do more; add --lanes");
         }
         run.drain();
-        double rate = holdRate != null ? holdRate : STEP_DOWN * drainRate;
-        for (int attempt = 0; attempt < ATTEMPTS && hold.toSeconds() > 0 && !holds(run, rate); attempt++) {
-            rate *= STEP_DOWN;
-        }
+        return drainRate;
     }
 
     private boolean holds(Run run, double rate) throws InterruptedException {
