@@ -21,4 +21,3 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 
 **Seen while a test was written**
 - With 8 partitions on 3 workers, the worker of `ReturnUnderBacklogTest` gets its whole partitions back, but not its part of a split one.
-- With files of a few bytes, as only tests set, and over 32 layers, `CompactionPlanner` cuts down to single hashes and exhausts the heap. `SstView.bytes()` counts each layer as at least one byte.

@@ -106,8 +106,7 @@ public final class CompactionPlanner {
         List<List<SstView>> parts;
         if (barrier < inputs.size()) {
             parts = around(barrier, inputs);
-        } else if (SstViews.bytes(inputs) > mostOutputBytes()
-                && SstViews.hull(inputs).width() > 1) {
+        } else if (SstViews.bytes(inputs) > mostOutputBytes() && isDivisible(inputs)) {
             parts = halvesOf(inputs);
         } else {
             return List.of(inputs);
@@ -149,12 +148,17 @@ public final class CompactionPlanner {
         if (stack.isEmpty()) {
             return List.of();
         }
-        if (size.applyAsLong(stack) <= most || SstViews.hull(stack).width() == 1) {
+        if (size.applyAsLong(stack) <= most || !isDivisible(stack)) {
             return List.of(stack);
         }
         return halvesOf(stack).stream()
                 .flatMap(half -> cut(half, size, most).stream())
                 .toList();
+    }
+
+    /** A layer's size is rounded up, so halving one of a byte makes it no smaller, however often that is done. */
+    private static boolean isDivisible(List<SstView> stack) {
+        return SstViews.hull(stack).width() > 1 && SstViews.bytes(stack) >= 2L * stack.size();
     }
 
     private static List<List<SstView>> halvesOf(List<SstView> stack) {

@@ -64,6 +64,17 @@ class CompactionPlannerTest {
         assertThat(merges(_ -> true)).containsExactly(layers);
     }
 
+    @Test
+    void moreLayersThanAFileHasBytesAreNotCutDownToSingleHashes() {
+        Slice slice = new Slice(0, 1 << 14);
+        add(40, 100, slice);
+
+        List<List<SstView>> merges = new CompactionPlanner(layers, _ -> true, 8).merges();
+
+        assertThat(merges.size()).isBetween(1, 128);
+        assertThat(merges.stream().mapToLong(inputs -> SstViews.hull(inputs).width()).sum()).isEqualTo(slice.width());
+    }
+
     private List<List<SstView>> merges(Predicate<SstView> mayRewrite) {
         return new CompactionPlanner(layers, mayRewrite, FILE_BYTES).merges();
     }
