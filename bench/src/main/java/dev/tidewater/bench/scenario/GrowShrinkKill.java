@@ -19,6 +19,9 @@ final class GrowShrinkKill extends Scenario {
             description = "First measure the draining of a backlog for this long.")
     Duration drain;
 
+    @Option(names = "--kill", negatable = true, defaultValue = "true", fallbackValue = "true", description = "End by killing a worker.")
+    boolean kill;
+
     /** As in other scenarios it is one second into the grow, which here comes after a lead-in. */
     @Override
     Map<String, String> defaults() {
@@ -44,10 +47,12 @@ final class GrowShrinkKill extends Scenario {
         run.rescale(options.peak, options.workers);
         run.awaitNoBacklog();
         run.control();
+if (kill) {
         leadIn(run);
         run.disturb("kill a worker", Stretch.Kind.FAILOVER, () -> {
             run.announce(run.engine().fail(Engine.Failure.KILLED) + " is gone, and so is its disk");
         });
+}
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.tidewater.peers.engines;
 
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.EngineSpec;
@@ -121,7 +122,7 @@ final class Testbed {
             spawn(BROKER, command);
             await("the broker", () -> {
                 new Socket(InetAddress.getLoopbackAddress(), brokerPort).close();
-                return true;
+                return createsTopics();
             });
         }
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
@@ -131,6 +132,16 @@ final class Testbed {
             admin.createTopics(topics).all().get();
         } catch (ExecutionException e) {
             throw new BenchException("cannot create the job's topics at " + bootstrap() + ": " + e.getCause(), e);
+        }
+    }
+
+    /** A broker that has just begun to listen may not offer that yet, and a client remembers what it was first offered. */
+    private boolean createsTopics() throws IOException, InterruptedException {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
+            admin.createTopics(List.of(new NewTopic("probe", Optional.empty(), Optional.empty())), new CreateTopicsOptions().validateOnly(true)).all().get();
+            return true;
+        } catch (ExecutionException e) {
+            throw new IOException(e);
         }
     }
 
