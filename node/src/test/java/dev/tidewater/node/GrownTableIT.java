@@ -4,16 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidewater.api.JobProvider;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -35,7 +29,7 @@ class GrownTableIT {
 
     @Test
     void itAsksAboutDoubtfulRowsAndThenLoadsAllThroughARescaleAndAKill() throws Exception {
-        Path jar = writeJar();
+        Path jar = JobJar.write(directory.resolve("plans.jar"), PlanLookUp.class);
         try (TestCluster first = new TestCluster(directory.resolve("first"))) {
             first.upCold("--jar", jar, "--workers=1", "--partitions=4", "--unflushed", "--worker-heap=256m")
                     .succeeds();
@@ -110,19 +104,5 @@ class GrownTableIT {
 
     private static Object[] with(List<Object> options, String... more) {
         return Stream.concat(options.stream(), Stream.of(more)).toArray();
-    }
-
-    private Path writeJar() throws IOException {
-        Path jar = directory.resolve("plans.jar");
-        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
-            String name = PlanLookUp.class.getName().replace('.', '/') + ".class";
-            out.putNextEntry(new JarEntry(name));
-            try (InputStream in = PlanLookUp.class.getResourceAsStream("/" + name)) {
-                in.transferTo(out);
-            }
-            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
-            out.write(PlanLookUp.class.getName().getBytes(UTF_8));
-        }
-        return jar;
     }
 }

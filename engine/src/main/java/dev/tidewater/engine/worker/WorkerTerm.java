@@ -157,8 +157,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
-        inputs.followGrowthOf(
-                stage -> inputs.layout().canFollowGrowth(job, job.stages().get(stage)), link::reportSoon);
+        inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         BroadcastCopies broadcasts = BroadcastCopies.of(job, ports, this::wake);
         Stages stages = new Stages(
                 job,
@@ -380,7 +379,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         if (facilities.features().has(Feature.ZSTD)) {
             ports.log().allowZstd();
         }
-        facilities.exchange().compressState(facilities.features().has(Feature.COMPRESSED_STATE));
+        facilities
+                .exchange()
+                .compressState(Optional.of(ports.tasks())
+                        .filter(_ -> facilities.features().has(Feature.COMPRESSED_STATE)));
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());

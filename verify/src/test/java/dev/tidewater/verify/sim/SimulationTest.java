@@ -167,6 +167,14 @@ class SimulationTest {
     }
 
     @Test
+    void aJoinSeesTheRowsOfItsTimeWhileItsStreamAndTablesGainPartitions() {
+        assertThat(Campaign.run(SimulatedJob.GROWING_JOINS, 1, 20, CORES, _ -> {})
+                        .failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void aJobFollowsItsInputToMorePartitionsAndKeepsEachProducersOrder() {
         Campaign campaign = Campaign.run(SimulatedJob.GROWTH, 1, 100, CORES, _ -> {});
 
@@ -247,7 +255,7 @@ class SimulationTest {
 
     /** So that a trap cannot lose its counter unnoticed. */
     private static List<String> countersOfTheTraps() throws IOException {
-        List<String> counters = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()
+        List<String> counters = Files.readAllLines(Path.of("README.md")).stream()
                 .dropWhile(line -> !line.equals("| trap | counters |"))
                 .skip(2)
                 .takeWhile(line -> line.startsWith("|"))

@@ -72,7 +72,10 @@ class CompactionPlannerTest {
         List<List<SstView>> merges = new CompactionPlanner(layers, _ -> true, 8).merges();
 
         assertThat(merges.size()).isBetween(1, 128);
-        assertThat(merges.stream().mapToLong(inputs -> SstViews.hull(inputs).width()).sum()).isEqualTo(slice.width());
+        assertThat(merges.stream()
+                        .mapToLong(inputs -> SstViews.hull(inputs).width())
+                        .sum())
+                .isEqualTo(slice.width());
     }
 
     private List<List<SstView>> merges(Predicate<SstView> mayRewrite) {

@@ -1,6 +1,5 @@
 package dev.tidewater.peers.engines;
 
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.EngineSpec;
@@ -30,6 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 
 /** What both peers run on: the same broker as Tidewater's, the job's topics, and JVMs with a directory and a log each. */
@@ -138,7 +138,11 @@ final class Testbed {
     /** A broker that has just begun to listen may not offer that yet, and a client remembers what it was first offered. */
     private boolean createsTopics() throws IOException, InterruptedException {
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
-            admin.createTopics(List.of(new NewTopic("probe", Optional.empty(), Optional.empty())), new CreateTopicsOptions().validateOnly(true)).all().get();
+            admin.createTopics(
+                            List.of(new NewTopic("probe", Optional.empty(), Optional.empty())),
+                            new CreateTopicsOptions().validateOnly(true))
+                    .all()
+                    .get();
             return true;
         } catch (ExecutionException e) {
             throw new IOException(e);
