@@ -8,6 +8,7 @@ import dev.tidewater.peers.job.Stored;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
@@ -19,11 +20,13 @@ import org.apache.flink.util.Collector;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The keyed function for RocksDB. Head records are cached on the heap, so an ordinary reading costs one put. */
+/** The keyed function for RocksDB. Head records and pages are cached on the heap, so an ordinary reading costs only its puts. */
 @SuppressWarnings("NullAway.Init") // Flink calls open() first.
 final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<byte[], byte[]>> implements Stored {
-    /** About 200 MB, like Streams' record cache. */
-    private static final int MOST_CACHED = 1_000_000;
+    /** Of each kind. Together that is about 250 MB, like Streams' record cache. */
+    private static final int MOST_CACHED = 500_000;
+
+    private record PageId(String meter, long number) {}
 
     private final int partitions;
     private transient MeteringJob job;
@@ -33,6 +36,7 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
     /** Never stale: a meter changes owner only by a restart, which opens a new function. */
     private transient Map<String, byte[]> cachedHeads;
 
+    private transient Map<PageId, byte[]> cachedPages;
     private transient String meter;
 
     Meters(int partitions) {
@@ -43,6 +47,7 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
     public void open(OpenContext context) {
         job = new MeteringJob(partitions);
         cachedHeads = new HashMap<>();
+        cachedPages = new HashMap<>();
         head = getRuntimeContext().getState(new ValueStateDescriptor<>("head", BYTE_PRIMITIVE_ARRAY_TYPE_INFO));
         pages = getRuntimeContext()
                 .getMapState(new MapStateDescriptor<>("pages", Types.LONG, BYTE_PRIMITIVE_ARRAY_TYPE_INFO));
@@ -55,12 +60,10 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
         Effects effects = input.applyTo(job, this);
         if (effects.head() != null) {
             head.update(effects.head());
-            if (cachedHeads.size() >= MOST_CACHED) {
-                cachedHeads.clear();
-            }
-            cachedHeads.put(meter, effects.head());
+            remember(cachedHeads, meter, effects.head());
         }
         for (Map.Entry<Long, byte[]> page : effects.pages().entrySet()) {
+            remember(cachedPages, new PageId(meter, page.getKey()), page.getValue());
             if (page.getValue().length == 0) {
                 pages.remove(page.getKey());
             } else {
@@ -78,11 +81,24 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
 
     @Override
     public byte @Nullable [] page(long number) throws Exception {
-        return pages.get(number);
+        PageId id = new PageId(meter, number);
+        byte[] page = cachedPages.get(id);
+        if (page == null) {
+            page = Objects.requireNonNullElse(pages.get(number), new byte[0]);
+            remember(cachedPages, id, page);
+        }
+        return page.length == 0 ? null : page;
     }
 
     @Override
     public Iterable<Map.Entry<Long, byte[]>> allPages() throws Exception {
         return pages.entries();
+    }
+
+    private static <K> void remember(Map<K, byte[]> cache, K key, byte[] value) {
+        if (cache.size() >= MOST_CACHED) {
+            cache.clear();
+        }
+        cache.put(key, value);
     }
 }
