@@ -49,9 +49,9 @@ final class Meters implements Processor<byte[], byte[], byte[], byte[]>, Stored 
         Topology topology = new Topology()
                 .addSource("input", bytes.deserializer(), bytes.deserializer(), MeteringJob.INPUT_TOPIC)
                 .addProcessor(NAME, () -> new Meters(partitions), "input")
-                // The cache answers an ordinary reading's reads without a call into RocksDB.
+                // Caching the pages too gained nothing. See journal/decisions/fair-peers.md.
                 .addStateStore(store(HEADS).withCachingEnabled(), NAME)
-                .addStateStore(store(PAGES).withCachingEnabled(), NAME);
+                .addStateStore(store(PAGES), NAME);
         for (String topic : MeteringJob.OUTPUT_TOPICS) {
             topology.addSink(topic, topic, bytes.serializer(), bytes.serializer(), NAME);
         }
