@@ -19,3 +19,33 @@ that showed. The runs were single and small, on a busy machine: they show a dire
   failed. Retaining 300 checkpoints avoided it in every run since.
 - **The same flushing.** A plain `compare` always gave every engine a broker that does not flush. But a peer that was run by itself got one
   that did, and `compare --fsync` turned flushing on for the peers alone. Both favoured Tidewater, and were found by reading the code.
+
+## The second comparison
+By then Tidewater compressed what it wrote, and the example had become a plain job that reads two pages of history for each reading. The peers had followed neither change.
+These are single runs of one worker on four busy cores. Their CPU figures vary by a quarter, and their bytes hardly at all.
+
+| producer's compression | Flink: bytes an event; thousand events a CPU-second | Streams: the same |
+| --- | --- | --- |
+| none, as before | 194; 23 | 288; 27 |
+| LZ4 | 117; 20 | 180; 23 |
+| **zstd, level 1** | 88; 27 | 142; 21 |
+
+- **Caching pages** (`1d80a16f`) took Flink from 24 to 30 thousand events a CPU-second, and stays. It took Streams from 26 to 23, and was taken out again. We thought of it only after the published runs.
+- **Checkpoints every 2 s** took Flink from 20 to 29 thousand, and its steady cores from 1.25 to 0.76. Its p99 went from 250 to 2,282 ms, beyond the job's limit of 500, so 100 ms stays.
+- **Each command waits for the last one's backlog.** Flink's shrink had seemed to add 29 s, when its events had in fact waited through the kill too.
+- **Streams' write buffers** now count against its memory, as Flink's do. Otherwise its many stores would hold much of a state that is meant not to fit.
+
+### State beyond memory
+The first attempt, at `41ef67b1`, had 32,000 meters with full history, 128 MiB of cache a worker and 20,000 events/s. We had allowed 335 s for a run, which was a wrong guess:
+five engines on one disk needed 135 to 180 s to load the history, all but the first version, which needed 33 to 67. The host also withheld up to 32% of the processor time.
+Only 6 of 15 runs ended in time, and none of Flink with RocksDB or of Streams. One of Streams' failed to create its topics on a broker that had only just started, which is mended.
+Those six had every answer right. This is the calmest of the three rounds, and no result:
+
+| | Tidewater | Flink, ForSt | first version |
+| --- | ---: | ---: | ---: |
+| p99 that a rescale adds, ms | 53 | 20,887 | 213 |
+| steady p99, ms | 35 | 199 | 19 |
+| thousand events a CPU-second, draining | 122 | 20 | 165 |
+| broker bytes an event | 181 | 102 | 428 |
+
+`side-by-side disk` now has half that state, cache and rate. Its working set still fits Tidewater's cache. One that does not has not been compared.

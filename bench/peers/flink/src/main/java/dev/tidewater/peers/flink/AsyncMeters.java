@@ -51,7 +51,7 @@ final class AsyncMeters extends KeyedProcessFunction<String, Input, ProducerReco
         head.asyncValue().thenAccept(bytes -> attempt(input, new Fetched(bytes), out));
     }
 
-    /** An ordinary reading needs one attempt. Any other learns from the first which pages to fetch, side by side. */
+    /** An event learns from its first attempt which pages to fetch, side by side. */
     private void attempt(Input input, Fetched fetched, Collector<ProducerRecord<byte[], byte[]>> out) throws Exception {
         Effects effects = input.applyTo(job, fetched);
         if (fetched.lacksPages()) {
