@@ -14,10 +14,15 @@ import picocli.CommandLine.Option;
         name = "throughput",
         description = "Events per worker CPU-second: draining a backlog, and at a rate held with p99 under 500 ms.")
 final class Throughput extends Scenario {
+    static final long USUAL_BACKLOG = 1_000_000;
+
     private static final int ATTEMPTS = 6;
     private static final double STEP_DOWN = 0.8;
 
-    @Option(names = "--backlog", defaultValue = "1000000", description = "Events kept waiting while the engine drains.")
+    @Option(
+            names = "--backlog",
+            defaultValue = "" + USUAL_BACKLOG,
+            description = "Events kept waiting while the engine drains.")
     long backlog;
 
     @Option(names = "--drain", defaultValue = "30s", description = "How long draining is measured.")
