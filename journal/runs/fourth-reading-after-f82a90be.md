@@ -13,7 +13,7 @@ One guess was wrong: `--start group:` does refuse a group that is rebalancing, s
 | --- | --- | --- |
 | `promises/check.sh 6102 40 changes` on `45f636bb` | PR3 and PR92: a meter's events came out of order in the added stage | The new judge was wrong. It asked for an order across different keys and partitions of an output. It now asks within each key, and the same record passes: 30 faults, 55,246 usages, and topics trimmed |
 | `promises/check.sh 6104 40 changes` on the trial build | PR94: nothing was trimmed. All other promises held, through 26 faults and 54,634 usages, while a table and its stream grew from 6 partitions to 9 and 18 | To save five minutes, the check made the leader's clock leap, which also timed out the leader's requests to Kafka. That was taken for the cause, but see the next row |
-| `promises/check.sh 6108 0 changes=trims` on the trial build, with no such leap | PR94 again: nothing was trimmed in 330 s. All 36,264 usages were right | **Open, and the cause is not known.** Seed 6102 did trim, on `45f636bb`, five minutes after its leader had been restarted once more. So either that restart is needed, or a later change has stopped the trims |
+| `promises/check.sh 6108 0 changes=trims` on the trial build, with no such leap | PR94 again: nothing was trimmed in 330 s. All 36,264 usages were right | By the code, the check waits too little. A worker first reports its floors five minutes into its term, and the leader looks every five, so a trim can take ten. That fits all three runs, since the leader of 6102 began a minute after its workers. The check now waits eleven minutes, and **has not been run so** |
 | `simulate`, seeds 580, 832, 1206, 1595 and 1927 on `08857d88` | The checker crashed | The fix of [K67](../bugs/bug-K67-checkers-that-excuse-too-much.md) looked up a record's producer in a topic that had been created again. It now comes with the record, and all five pass on that commit |
 
 In seed 6104 the change of the graph began over a minute late. The new workers' check of the stored state kept losing a race with the journal's trims, and tried again only every 12 s. That run has `snapshot-age=6s`. This is not mended.

@@ -155,8 +155,8 @@ final class Changes {
                 .filter(topic -> topic.startsWith("tidewater.main.to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
         try (var consumer = Clients.consumer()) {
             run.calm("two hours later");
-            // The leader looks every five minutes.
-            boolean trimmed = await(330, () -> !consumer.beginningOffsets(between).containsValue(0L));
+            // Workers say what may go after five minutes, and the leader looks every five.
+            boolean trimmed = await(660, () -> !consumer.beginningOffsets(between).containsValue(0L));
             note(trimmed ? "trimmed" : "broken", "PR94: the topics between stages begin at " + consumer.beginningOffsets(between).values());
         }
         run.disaster();
