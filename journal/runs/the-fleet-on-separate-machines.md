@@ -66,3 +66,7 @@ the two mechanisms that react to slowness were tuned on fleets in which it is ra
 ## A tenth again
 **The question.** FL1, FL2, the return of many workers and the slow start have been mended in the simulator. Do those fixes hold where a move takes minutes?
 A tenth is the smallest fleet in which a third of the workers can fail while several others are slow. It also rehearses the changes to the benchmark before the whole is run again.
+
+## The whole again
+**The question.** The first run had no clean control, needed `--leave-hot-ranges`, and left a stall of 9.7 s unexplained. A tenth now keeps the promise. Does the whole, where some machine is always slow?
+If not, workers now log the cause of each long wait.
