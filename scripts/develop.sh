@@ -29,7 +29,7 @@ run_tests() {
       *) locked package ;;
     esac
   fi
-  [ $# = 0 ] || fetch_old_kafka
+  [ $# = 0 ] || locked fetch_old_kafka
   local target=$home/verify/target
   # shellcheck disable=SC2046 # the options are split into words on purpose
   exec "$JAVA_HOME/bin/java" $(options_of command) -Dtidewater.home="$home" -cp "$target/test-classes:$(cat "$target/classpath.txt")" \

@@ -59,3 +59,6 @@ Cutting the seeds or the fault runs for everybody was the other option. It would
 
 With the scripted simulations in batches and the searches for planted bugs in one pool, both tiers and their builds took 26 minutes on 32 cores, and 28.5 before.
 The longest part is `PlantedBugsIT`.
+
+The quick tier alone leaves most of 32 cores idle for three minutes, and each tier built the tree again. CI now builds once, and runs the quick tier in one lane beside the long one.
+The parallel collector saved the simulator 6% of its processor time in one pair of runs, which was not worth another setting.

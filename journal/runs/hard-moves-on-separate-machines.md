@@ -96,3 +96,16 @@ So at this size the hard traffic overloads a two-core worker even with no rescal
 | After the cold start, the worker that caught up first was given 9.4% of all keys, by the first fix of FL1. It alone then fell behind under bursts, which is the 42,009 | [Takers need evidence too](../decisions/what-a-plan-may-move.md) |
 | That worker later copied at 4.7 MiB/s, long past its deadline, which is the 745 s | An overdue copy keeps its even pace while misses go on |
 | After 17 minutes of bursts, the next quarter hour made every key on every worker miss twice, which is the 46,039. The orders began before all had settled | Pages that are used once [no longer evict the read-ahead](../decisions/around-a-miss.md) |
+
+## Seventh run
+The public load in three rounds on one job, at `2d4cf189` and with no profiler. [The README](../../README.md#speed) has the medians. **All 85,123,667 answers were right.**
+The loader's host withheld 30% of the time that it wanted, and one broker waited for its host or disk for 29% of the time. Only the printed summary was kept.
+
+| round | no rescale | the relay then | grow | the relay then | shrink | the relay then |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 737 | 1,176 | 825 | 1,461 | 696 | 1,242 |
+| 2 | 322 | 379 | 543 | 261 | 252 | 253 |
+| 3 | 323 | 401 | 713 | 165 | 422 | 216 |
+
+The steady p99 was 194, so the median grow added 519 ms, which misses the promise. The first round's figures are the brokers'. The other two grows' are ours, and came in their first and sixth second.
+So what is left of a public move is the new owners' first seconds. One of the spares waited for its host or disk for 14% of the time, and 65% in its worst second.

@@ -67,6 +67,21 @@ the two mechanisms that react to slowness were tuned on fleets in which it is ra
 **The question.** FL1, FL2, the return of many workers and the slow start have been mended in the simulator. Do those fixes hold where a move takes minutes?
 A tenth is the smallest fleet in which a third of the workers can fail while several others are slow. It also rehearses the changes to the benchmark before the whole is run again.
 
+The bundled job at `2d4cf189`, with default settings. **All 258,737,830 answers of both loaders were right.** [The manual](../../docs/scale.md#a-tenth-of-the-fleet-with-faults) has the figures.
+
+| | at `0be9cb75` | now |
+| --- | --- | --- |
+| the import | 11.5 min, to 13 stores | 6.8 min, to 10 mirrored pairs |
+| plans to spread hot ranges after the cold start | one | none |
+| two old owners, a link and the leader fail in a grow | about 10 s, under bursts | 4.2 s, under the public load |
+| a third of the workers and a broker are away for 20 s | a backlog for 8 min, under bursts | 14 s, and a backlog for about 50 s, under the public load |
+
+The traffic differed, so the last two rows overstate the gain. One worker whose host withheld its processor handed its ranges to a spare while the history was aged.
+Ten workers came back from the second fault over several plans, which had about 60 GB left to land.
+
+Then every process was killed for 3 s. The load had ended just before, so no wait was measured and no answer checked. The one plan came 27 s after the kill, which was 15 s after Kafka answered.
+It landed 38 s later. The workers had copied 12.7 of 194 GB, which is 6.5% against an aim of 2.
+
 ## The whole again
 **The question.** The first run had no clean control, needed `--leave-hot-ranges`, and left a stall of 9.7 s unexplained. A tenth now keeps the promise. Does the whole, where some machine is always slow?
 If not, workers now log the cause of each long wait.
