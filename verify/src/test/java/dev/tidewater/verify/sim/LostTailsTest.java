@@ -614,6 +614,38 @@ class LostTailsTest extends StagedCounts {
     }
 
     @Test
+    void aWorkerThatStaysOffIsReplacedAtOnceAfterTwoElectionsThatLostNothing() {
+        workerBesideASpare().losePower();
+        electInEveryJournal();
+        electInEveryJournal();
+        send("key", "count");
+        pass(5);
+        List<Long> early = counts();
+        pass(120);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+        KnownBug.expectFailure("SK2", "but was: 2", () -> assertThat(early).hasSize(3));
+    }
+
+    /** The controller sees the same as in the last test until the result arrives, and the new leader would know of no fence. */
+    @Test
+    void aSilentWorkersLostResultThatReachesAnotherLeaderIsNotDoubled() {
+        Machine silent = workerBesideASpare();
+        List<Long> kept = commitAndHoldTheResult();
+        silent.losePower();
+        cutJournalsBackTo(kept);
+        electInEveryJournal();
+        pass(15);
+
+        output().electUncleanly(0, (_, _) -> {});
+        deliverTheHeldResult();
+        pass(120);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
     void anOperatorCanEndTheWaitForTheResultsOfAWorkerThatHasVanished() {
         workerBesideASpare().losePower();
         electInEveryJournal();
