@@ -25,9 +25,12 @@ A kill is noticed at once, and still cost 2.7 and 3.1 s with 50 MB a worker on f
 | step | time | cause | what was done |
 | --- | --- | --- | --- |
 | from the fence to the end of the term | 0.06 s, but 0.29 and 0.36 s the first time | The controller loads and links that code. | `FailoverDrill` rehearses a failover. The first time then took 0.18 to 0.45 s in four runs, so the gain is within the noise. About a hundred classes still load, since the drill has no Kafka. |
-| reading the dead worker's journal | 0.4 to 1.3 s | It is up to 32 MB, outputs included. That took thirty reads in turn, and each fetched three times what it unpacked. | Reads are 4 MB, and fetch only what the last one could keep. |
+| reading the dead worker's journal | 0.4 to 1.3 s | It is up to 32 MB, outputs included. That took thirty reads in turn, and each fetched three times what it unpacked. | A read fetches only what the last one could keep. Larger reads were tried and taken out, as told below. |
 | folding it into files | 0.03 to 0.26 s | | Nothing. |
 | catching up | the rest, up to 2.5 s | The spare's code is cold. The benchmark gave it a quarter of the default warm-up, and on full cores a drill hardly runs. | With the default, and no other change, two kills cost 1.9 and 0.85 s, and a cut from Kafka 1.7 s and not 4.7. |
+
+Reads of 4 MB instead of 1 MB (`574bc22c`) broke the bound on [unsaved spans](../bugs/bug-S1-unsaved-spans.md). A pass can rest only between reads, and each dead worker's journal has a pass of its own.
+A worker that took over from eight brought 21.9 MB in `UnsavedSpansTest`, which allows 10. The gain of the larger reads had never been measured by itself, so reads are 1 MB again.
 
 No event is processed until the whole journal has been read, so 0.4 s needs less of it. A smaller `snapshot-journal-bytes` gives that, at the price of more uploads all the time.
 A spare that follows the journals would too, but it cannot follow 320. Neither was tried.

@@ -38,11 +38,6 @@ public final class LogScan<T> {
             return true;
         }
 
-        /** How much to read at a time. Each read waits for the last. */
-        default int readBytes() {
-            return READ_BYTES;
-        }
-
         /** The next record has been deleted, which ends the scan. */
         void onTrimmed();
     }
@@ -70,7 +65,7 @@ public final class LogScan<T> {
     }
 
     private void readFrom(long offset) {
-        log.read(partition, offset, visitor.readBytes(), result -> {
+        log.read(partition, offset, READ_BYTES, result -> {
             switch (Gaps.stopAtFirst(partition, offset, result)) {
                 case Result.Ok<Records>(Records records) -> visit(records);
                 case Result.Failed<Records> failed when failed.fault() == Result.Fault.TRIMMED -> visitor.onTrimmed();

@@ -28,9 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class JournalReplay {
     private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
 
-    /** Events wait for the whole pass, which is up to 32 MB by default. */
-    private static final int READ_BYTES = 4 << 20;
-
     /** @param account is charged for the sections, and can make the pass wait */
     private record Want(
             Span span,
@@ -129,11 +126,6 @@ public final class JournalReplay {
                 }
                 goOn(wants, journal, nextOffset, this);
                 return false;
-            }
-
-            @Override
-            public int readBytes() {
-                return READ_BYTES;
             }
 
             @Override
