@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -80,7 +81,7 @@ class StoredStateTest extends StagedCounts {
     }
 
     @Test
-    void aRestartedWorkerKeepsItsOldFilesUntilTheNewOwnerHasReadTheStores() {
+    void aRestartedWorkerWithNoRangesMendsTheStoreFromItsOldFilesAndThenDeletesThem() {
         Machine first = cluster.workers().getFirst();
         cluster.ensureWorkers(2);
         pass(15);
@@ -91,9 +92,40 @@ class StoredStateTest extends StagedCounts {
         assertThat(problems()).anyMatch(problem -> problem.contains("has damaged"));
         cluster.boot(first);
         pass(60);
+        assertThat(problems()).isEmpty();
+        pass(twoMoveDeadlines());
 
         assertThat(first.disk().list()).doesNotContainAnyElementsOf(runs);
         assertThatTheStoreAloneHasTheCount(2);
+    }
+
+    @Test
+    void aRestartedWorkerKeepsItsOldFilesUntilTheNewOwnerHasReadTheStores() {
+        Machine first = cluster.workers().getFirst();
+        AtomicBoolean unreadable = new AtomicBoolean(true);
+        cluster.tap((machine, ports) -> machine.equals(first)
+                ? ports
+                : ports.withStore(failing(
+                        ObjectStore.class, ports.store(), method -> method.equals("readInBulk") && unreadable.get())));
+        cluster.ensureWorkers(2);
+        pass(15);
+        List<String> runs = cluster.store().runs();
+        first.kill();
+        pass(10);
+        cluster.boot(first);
+        pass(twoMoveDeadlines() + 60);
+        assertThat(first.disk().list()).containsAll(runs);
+
+        unreadable.set(false);
+        pass(60);
+
+        assertThat(first.disk().list()).doesNotContainAnyElementsOf(runs);
+        assertThatTheStoreAloneHasTheCount(2);
+    }
+
+    /** In seconds. A worker with no ranges keeps its old files for so long in any case. */
+    private long twoMoveDeadlines() {
+        return 2 * scenario.settings().moveDeadline().toSeconds();
     }
 
     @Test
