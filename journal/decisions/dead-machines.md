@@ -31,6 +31,7 @@ A kill is noticed at once, and still cost 2.7 and 3.1 s with 50 MB a worker on f
 
 Reads of 4 MB instead of 1 MB (`574bc22c`) broke the bound on [unsaved spans](../bugs/bug-S1-unsaved-spans.md). A pass can rest only between reads, and each dead worker's journal has a pass of its own.
 A worker that took over from eight brought 21.9 MB in `UnsavedSpansTest`, which allows 10. The gain of the larger reads had never been measured by itself, so reads are 1 MB again.
+The figures that `4433cb52` gave to `bench/sick` were taken with the larger reads.
 
 No event is processed until the whole journal has been read, so 0.4 s needs less of it. A smaller `snapshot-journal-bytes` gives that, at the price of more uploads all the time.
 A spare that follows the journals would too, but it cannot follow 320. Neither was tried.
