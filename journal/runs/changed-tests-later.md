@@ -27,3 +27,8 @@ Somebody who wrote none of these changes read every place where a test or the si
 | `StopAtSavepointTest` passes one more `false` to `Origin` | As strict. It is the new option, left off. |
 | `Cleaner`, `RecordColumns` and `SimPartition` tell a reader what was compacted or has no producer id | As strict. The same records are hidden, and `OperatedLogContract` covers the report. The new `SimLog.findFirstSince` never fails or waits, so no seed tries a fault there. |
 | `formats/numbers.txt` and `formats/samples.txt` | As strict. One line of each moved, and the others are new. |
+
+## `TABLES` seed 9
+At `2543fb3b` a deleted row was joined. The seed has a rollout, in which a simulated older build created the job at feature level 0. A load is proof against a replica that has lost a tombstone only
+from level 1. The simulation already meant to leave that case out, but covered only a pinned level. Such a job now gets no election of a cleaned replica; it keeps all other faults, and other seeds are unchanged.
+So the fault of `f82a90be` remains for a job that is created at level 0, which the manual now says.
