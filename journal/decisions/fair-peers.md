@@ -49,3 +49,16 @@ Those six had every answer right. This is the calmest of the three rounds, and n
 | broker bytes an event | 181 | 102 | 428 |
 
 `side-by-side disk` now has half that state, cache and rate. Its working set still fits Tidewater's cache. One that does not has not been compared.
+
+At that size, three rounds at `84ca9830` took 250 to 277 s each, on a machine of 32 cores that ran nothing else. The host withheld under 1% of their time.
+[The benchmarks](../../docs/benchmarks.md#with-state-beyond-memory) have the table. This is what a rescale added to p99 in each round, in ms:
+
+| round | Tidewater | Flink, RocksDB | Flink, ForSt | Kafka Streams | first version |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 1 | 38 | 7,945 | 4,355 | 1,665 | 97 |
+| 2 | 71 | 5,462 | 5,457 | 5,448 | 370 |
+| 3 | 25 | 4,443 | failed | 3,158 | 795 |
+
+- **ForSt's third run failed,** and left no report. We do not know why, because we had not kept its log when the machine was given back. It was not repeated.
+  The other four may have had more of the disk in that round.
+- **Tidewater's steady cost varied widely:** 15.9, 8.9 and 24.1 thousand events a CPU-second, each over 20 s. No other engine's best and worst were more than 13% apart. We did not look for the cause.

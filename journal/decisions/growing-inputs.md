@@ -84,5 +84,20 @@ Those runs shared four cores with the broker and the load, and an engine's threa
 In the profile no part stood out. The gates and their questions, the sources' positions in each commit, and the passes over three times as many queues each took 2 to 6% of a worker's time.
 To stop confirming ends once a growth is complete would save the first of those. We did not, since a producer that learns the number later would then lose its order without a sign.
 
+An attempt to measure the switch on a quiet machine failed. At `84ca9830`, three runs and their controls (`--to 40`) went side by side, on 16 cores each:
+
+    ./tidewater bench more-partitions --meters 20000 --history 24 --rate 4000 --no-relay --warm-up 40s --steady 15s
+
+We had guessed 150 s for a run, and stopped each after 176 s. All six were then at the end of their backlog or in the final billing. So none gave its added p99, its CPU time or a verdict on its answers,
+and the miss above stands. Allow four minutes. The last two runs, when stopped, also said that their `down` had failed, and gave no reason.
+
+Only the last lines of progress were kept. They give the thousands of events a second over the last 20 s of the backlog, which are a hint and no result:
+
+| round | after 40 to 60 | control | ratio |
+| --- | ---: | ---: | ---: |
+| 1 | 367 | 471 | 0.78 |
+| 2 | 337 | 438 | 0.77 |
+| 3 | 444 | 563 | 0.79 |
+
 ## `--ask-on-growth`
 Once a job has followed its input, each range is at its own offset in each partition, and no savepoint of it can be regrouped on that topic. An operator who wants the keys moved, say before 40 becomes 41, must be able to keep the job from following.
