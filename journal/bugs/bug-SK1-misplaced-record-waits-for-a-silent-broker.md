@@ -12,6 +12,21 @@ A record that seems misplaced may be a sound record of a topic that has just gro
 The benchmark has two brokers and an input with one replica, and its load misplaces a record every few seconds. One that comes in the 3 s before Kafka fences the frozen broker waits for the rest of that time. With Kafka's own default the time is 9 s.
 The seeded simulator could not show this, since it answers the question as one call, and not broker by broker.
 
+One run on real processes confirms it. It had twelve `stalled-output` troubles on four cores, with `--window 5s --rate 6000 --history 96`, and all 743,009 answers were right.
+The load was changed for that run, to note when it misplaced a record, and to misplace none in every second trouble.
+
+| first misplaced record after the freeze, s | longest wait of a partition that is not stalled, s |
+| --- | --- |
+| 0.05 | 3.27 |
+| 0.37 | 2.79 |
+| 0.70 | 2.16 |
+| 2.21 | 1.02 |
+| 2.26 | 0.87 |
+| none in the first 3.6 s, by chance | 0.07 |
+| none, in six troubles | 0.06 to 0.13 |
+
+So each long wait ended about 3 s after the freeze. The troubles with a move or a kill were not run in this way.
+
 ## Design for a fix
 Asking fewer brokers is not safe. A producer may have learnt the new number from the very broker that is now silent, and its sound records would become dead letters.
 
