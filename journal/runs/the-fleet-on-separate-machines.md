@@ -35,8 +35,18 @@ The tenth lost one machine in about 45 machine-hours, and earlier runs lost more
 Importing a lost store's files again was the other way. It costs 20 shards' imports with every machine waiting, and cannot be done once the job has started.
 Commits are 50 ms apart and senders linger for 40 ms, as in the earlier runs at this rate, because brokers pay for each batch and were the limit of the tenth. Faults at this size wait until the tenth's findings are mended.
 
-One run, at `1041b805` but for changes to tests and docs. [The manual](../../docs/scale.md) has its figures, and [a table](the-fleet-seconds.csv) has each second of fifteen loaders, merged.
+One run, at `1041b805` but for changes to tests and docs. [A table](the-fleet-seconds.csv) and [a chart](charts/first-fleet.svg) have each second of fifteen loaders, merged. All their 2,198,961,652 answers were right.
 No more than 500 machines could be had, so the 120 evening workers ran two to a machine. With a first import that was given up, it cost about 880 core-hours.
+
+| stretch | p99 of the median second, ms | of the worst | seconds over 1 s | longest wait, s | keys moved |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 200 → 320, until all had landed | 272 | 4,988 | 17 of 202 | 9.7 | 38.0% |
+| 320 → 200, until 99% had landed | 358 | 1,037 | 3 of 131 | 5.2 | 37.4% |
+
+- In the grow, every worker carried its share after 0.9 s. Its 686 GiB took 170 s to land, and a failover then made that 202 s.
+- There is no clean stretch without a rescale to compare with. After the start, on cold caches, the slowest workers took almost four minutes to catch up.
+- Two worker machines and one of the stores were lost, and the leading controller was killed once. Its standby led 0.6 s later.
+- The import took 18 minutes, and the controller's start 75 s.
 
 ### Getting there
 | what happened | what was done |
@@ -85,3 +95,22 @@ It landed 38 s later. The workers had copied 12.7 of 194 GB, which is 6.5% again
 ## The whole again
 **The question.** The first run had no clean control, needed `--leave-hot-ranges`, and left a stall of 9.7 s unexplained. A tenth now keeps the promise. Does the whole, where some machine is always slow?
 If not, workers now log the cause of each long wait.
+
+One round at `2543fb3b`, for about 520 core-hours. [The manual](../../docs/scale.md#the-whole-fleet) has its figures, and [a table](the-fleet-again-seconds.csv) each second. All sixteen loaders finished.
+That build read journals 4 MB at a time in a failover, which was later taken back. We ended after one round, and left the faults for a later run.
+
+| | first run | this run |
+| --- | --- | --- |
+| the grow's worst second, ms | 4,988 | 429 |
+| the shrink's | 1,037 | 844 |
+| seconds over 1 s in the two | 20 | 0 |
+| plans to spread hot ranges | 29% and 17% of the keys, and then turned off | none |
+| the cold start | 4 min, and a wait of 165 s | 1 min, and 27 s |
+
+Many things changed between the two, and so did the machines. The loaders now also begin together, which takes away what set off FL1. The links to the brokers did not slow down again, so FL2's fix was not put to the test.
+
+- **The stall of the first grow did not come back.** Its laggards had been old owners on weak hosts. This time the job replaced 14 slow machines beforehand, twelve of them while the history was aged. That fits, and proves nothing.
+- **Only four workers logged a wait of over a second in the two moves.** One of them lost its network again and again: it was fenced twice for silence, came back, and then stalled its one range for up to 4 s in the grow.
+  A worker that is fenced for silence gets no probation, so it was given a range again. That is the next thing to mend.
+- **The shrink's worst second was the brokers'.** The relay took 1.5 s then. In that stretch 200 workers were taking in over 10 GB/s, so the move may have slowed the network that they share.
+- **The grow's tail is long.** 99% of its bytes had landed after about 150 s, and the rest took 50 s more.
