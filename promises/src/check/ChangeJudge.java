@@ -183,13 +183,18 @@ final class ChangeJudge {
             List<Post> changes = plans.getOrDefault(call.key, List.of());
             long oldest = lastAcknowledged(changes, call);
             Set<Long> allowed = new TreeSet<>(oldest == 0 ? Set.of(0L) : Set.of());
-            changes.stream().filter(change -> change.id() >= oldest && (change.start < call.end || call.start < firstResult))
+            changes.stream().filter(change -> change.id() >= oldest && (change.start < call.end || call.start < firstResult || racesWithAFastClock(call, change)))
                     .forEach(change -> allowed.add(change.is("delete") ? 0 : change.id()));
             List<Long> seen = rows.getOrDefault(call.id(), List.of());
             if (seen.size() != 1 || !allowed.containsAll(seen)) {
                 judge.fail(seen.isEmpty() ? "PR1" : seen.size() > 1 ? "PR2" : "PR85", "at " + Tape.clock(call.start) + " " + call + " was joined with " + seen + ", and not one of " + allowed);
             }
         });
+    }
+
+    /** PR85 assumes that the senders' clocks agree. docs/joins.md says what a call may see if a change is stamped ahead, as those that close time are. */
+    private static boolean racesWithAFastClock(Post call, Post change) {
+        return change.entry.time() * 1000 - change.end > 400_000 && change.start - call.end <= 500_000;
     }
 
     private void erasures() {

@@ -147,17 +147,21 @@ final class Changes {
 
     /** Two hours pass for every node while the job is down, with records unread between its stages. Once those topics are trimmed, all disks are lost. */
     private void trim() throws Exception {
+        List<TopicPartition> between = clients.admin.listTopics().names().get().stream()
+                .filter(topic -> topic.startsWith("tidewater.main.to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
+        // Only what is written by now will be old enough to go, and a new job reads no call until it has loaded the plans.
+        if (!await(120, () -> !clients.ends(between).containsValue(0L))) {
+            note("harness-error", "some partitions between stages have nothing to trim: " + clients.ends(between));
+        }
         note("fault", "kill every worker and controller, for two hours (trap)");
         cluster.nodes().forEach(Node::kill);
         cluster.all.forEach(node -> node.shiftClock(2 * 3600));
         cluster.nodes().forEach(Node::start);
-        List<TopicPartition> between = clients.admin.listTopics().names().get().stream()
-                .filter(topic -> topic.startsWith("tidewater.main.to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
         try (var consumer = Clients.consumer()) {
             run.calm("two hours later");
             // Workers say what may go after five minutes, and the leader looks every five.
             boolean trimmed = await(660, () -> !consumer.beginningOffsets(between).containsValue(0L));
-            note(trimmed ? "trimmed" : "broken", "PR94: the topics between stages begin at " + consumer.beginningOffsets(between).values());
+            note(trimmed ? "trimmed" : "broken", "PR94: the topics between stages begin at " + consumer.beginningOffsets(between));
         }
         run.disaster();
     }
