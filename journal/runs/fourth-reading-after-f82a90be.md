@@ -39,6 +39,7 @@ With shifted clocks the brokers used 3,146 s of processor time in eleven minutes
 | --- | --- |
 | `promises/check.sh 6103 0 earlier-data`, from `f82a90be` to `2af26393`, with `RATE=200` and `SHRINK=4` | 13 faults and 28,173 events. A second job started from the earlier build's savepoint |
 | `promises/check.sh 6106 0 slow-machines,coming-home` on the trial build, with `RATE=150` and `SHRINK=4` | 11 faults, 30 orders and 38,988 events |
+| `promises/check.sh 6109 0 changes=trims`, once, with the corrected check | All 30 partitions were trimmed, and then every worker and controller lost its disk. All 61,735 usages and 24,498 results of the join were right |
 | `check.sh doctor` on the record of 6102 | The judge named the right promise for each of 15 spoilings. The one for PR105 was added later, and has not run |
 | `simulate` with the narrower checkers | `OUTPUTS` 150 from seed 1, and 24 each of `LEDGER`, `STALLS` and `OUTPUT_IDS` from seed 130000 |
 
