@@ -109,3 +109,7 @@ The loader's host withheld 30% of the time that it wanted, and one broker waited
 
 The steady p99 was 194, so the median grow added 519 ms, which misses the promise. The first round's figures are the brokers'. The other two grows' are ours, and came in their first and sixth second.
 So what is left of a public move is the new owners' first seconds. One of the spares waited for its host or disk for 14% of the time, and 65% in its worst second.
+
+## Eighth run
+**The question.** Everything that the sixth run showed has been mended, and none of it was tried at that size again. The cases `hot` and `herd` have never run there.
+Which cases still overload a two-core worker with 12 GiB, and with what? Two fleets share the cases, with a profiler on each worker.
