@@ -2,6 +2,11 @@
 
 home=$(cd "$(dirname "$0")" && pwd)
 
+# shellcheck disable=SC2034 # the scripts that source this use it
+FAULTS='kill|restart|pause|cut'
+
+say() { echo "$(date -u +%T.%3N) $*"; }
+
 fail() {
   echo "${0##*/}: $*" >&2
   exit 2

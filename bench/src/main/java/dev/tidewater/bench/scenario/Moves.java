@@ -43,7 +43,9 @@ class Moves extends Scenario {
     enum Step {
         CONTROL,
         GROW,
-        SHRINK
+        SHRINK,
+        /** Keeps the size and the load, for faults that the machines are told to have. */
+        HOLD
     }
 
     @Option(
@@ -59,7 +61,8 @@ class Moves extends Scenario {
             split = ",",
             paramLabel = "STEP",
             defaultValue = "control,grow,shrink",
-            description = "What is measured in each case, in order. The control has the smaller number of workers.")
+            description = "What is measured in each case, in order. The control has the smaller number of workers."
+                    + " A last step 'hold' lasts until the --until-file exists.")
     List<Step> steps;
 
     @Option(names = "--rounds", defaultValue = "1", description = "How often to go through the cases.")
@@ -99,6 +102,8 @@ class Moves extends Scenario {
             description = "Case bills: bills for each 1,000 live events.")
     double bills;
 
+    // Saves machine time without losing the last checks. Off by default, since a run that nobody watches should take
+    // all its steps. Turn it on for a large fleet. See journal/runs/the-fleet-on-separate-machines.md.
     @Option(
             names = "--until-file",
             paramLabel = "FILE",
@@ -132,6 +137,7 @@ class Moves extends Scenario {
         Options.require(
                 herd > 0 && bursts > 0 && profiles > 0 && bills > 0,
                 "--herd, --bursts, --profiles and --bills must be positive");
+        Options.require(untilFile != null || !steps.contains(Step.HOLD), "the step hold needs --until-file");
         Options.require(options.control.toSeconds() > 0, "--control must be at least 1s; --steps can leave it out");
     }
 
@@ -165,7 +171,11 @@ class Moves extends Scenario {
         for (int round = 0; round < rounds; round++) {
             for (Case traffic : cases) {
                 for (Step step : steps) {
-                    if (untilFile != null && Files.exists(untilFile)) {
+                    if (step == Step.HOLD) {
+                        hold(run);
+                        return;
+                    }
+                    if (toldToEnd()) {
                         run.note("caveat: the run was ended early, since " + untilFile + " exists");
                         return;
                     }
@@ -173,6 +183,17 @@ class Moves extends Scenario {
                     measure(run, traffic, step);
                 }
             }
+        }
+    }
+
+    private boolean toldToEnd() {
+        return untilFile != null && Files.exists(untilFile);
+    }
+
+    private void hold(Run run) throws InterruptedException {
+        run.announce("Holding the load until " + untilFile + " exists");
+        for (int part = 1; !toldToEnd(); part++) {
+            run.watch("hold, part " + part, Kind.FAULTS, options.window);
         }
     }
 
