@@ -60,6 +60,7 @@ final class LedgerSimulation extends Simulation {
         OUTPUT_IDS,
         MAINTENANCE,
         PARTS,
+        TURNS,
         WORKING_SETS
     }
 
@@ -105,6 +106,10 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.PARTS);
     }
 
+    static LedgerSimulation ofTurns(long seed) {
+        return new LedgerSimulation(seed, Story.TURNS);
+    }
+
     static LedgerSimulation ofMaintenance(long seed) {
         return new LedgerSimulation(seed, Story.MAINTENANCE);
     }
@@ -115,7 +120,11 @@ final class LedgerSimulation extends Simulation {
     }
 
     private LedgerSimulation(long seed, Story story) {
-        super(seed, story == Story.WORKING_SETS ? Scenario::drawWithWorkingSets : Scenario::draw);
+        super(seed, switch (story) {
+ case WORKING_SETS -> Scenario::drawWithWorkingSets;
+ case TURNS -> Scenario::drawWithTurns;
+ default -> Scenario::draw;
+});
         this.story = story;
         cluster = story == Story.OUTPUT_IDS
                 ? new Cluster(world, scenario, this::jobWithIds)
@@ -146,6 +155,7 @@ final class LedgerSimulation extends Simulation {
             case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
             case MAINTENANCE -> playOnlyMaintenance();
             case PARTS -> playInParts();
+            case TURNS -> playInTurns();
             case STALLS -> playOnlyStalls();
             case WORKING_SETS -> playOnlyFailovers();
         }
@@ -191,6 +201,11 @@ final class LedgerSimulation extends Simulation {
         lateParts.stop();
         calm();
         blackout();
+    }
+
+    private void playInTurns() {
+        storm(scenario.stormNanos());
+        calm();
     }
 
     private void limitMessages() {

@@ -1,4 +1,5 @@
 package dev.tidewater.verify.sim;
+import dev.tidewater.verify.sim.world.MoveSituation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +73,14 @@ class SimulationTest {
                 .isEmpty();
         assertThat(List.of(PartSituation.values()))
                 .allMatch(situation -> campaign.coverage().count(situation) > 0);
+    }
+
+    @Test
+    void ownersThatWorkOnUntilTheirTurnsKeepEveryPromise() {
+        Campaign campaign = Campaign.run(SimulatedJob.TURNS, 1, 40, CORES, _ -> {});
+
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.coverage().count(MoveSituation.TURN_AWAITED)).isGreaterThan(5);
     }
 
     @Test

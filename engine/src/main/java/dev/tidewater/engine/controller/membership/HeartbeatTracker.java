@@ -93,6 +93,7 @@ public final class HeartbeatTracker {
     private final LeaderContext context;
     private final StandbyRoster overheard;
     private final Reachability inputs;
+    private final MoveTurns turns;
     private final Map<Term, Presence> presences = new HashMap<>();
 
     public HeartbeatTracker(LeaderContext context, StandbyRoster overheard) {
@@ -102,6 +103,11 @@ public final class HeartbeatTracker {
                 context.ports().loop(),
                 context.settings().failureTimeout(),
                 context.ports().log()::estimateExtent);
+        this.turns = new MoveTurns(context, this);
+    }
+
+    public MoveTurns turns() {
+        return turns;
     }
 
     Presence of(Term term) {

@@ -1,4 +1,5 @@
 package dev.tidewater.engine.controller.status;
+import java.util.Comparator;
 
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
@@ -171,6 +172,15 @@ final class RangeProgress {
             }
         } else {
             closingOffset(tenure).ifPresent(offset -> track.offset = offset);
+            Optional<RangeStatus> earlier = roster.turns().workingFor(tenure).stream()
+                    .flatMap(it -> roster.statusOf(it).stream())
+                    .min(Comparator.comparingLong(RangeStatus::offset));
+            if (earlier.isPresent()) {
+                track.offset = earlier.get().offset();
+                track.end = track.offset + Math.max(0, earlier.get().lag());
+                track.wellNanos = now;
+                track.clearNanos = now;
+            }
         }
         long lag = isTruncated(tenure) ? RangeStatus.UNKNOWN : lagOf(tenure, track);
         if (lag == 0) {

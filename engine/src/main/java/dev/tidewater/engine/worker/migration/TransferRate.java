@@ -29,7 +29,6 @@ final class TransferRate {
     /** The same for a miss at an earlier owner, apart from the bytes that it brings. */
     static final int BYTES_PER_MISS = 4 << 10;
 
-    private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
     /** Sending or receiving this much takes under a tenth of the loop's time. */
     private static final double BYTES_PER_SECOND_BESIDE_A_FULL_LOOP = 48 << 20;
 
@@ -72,7 +71,7 @@ final class TransferRate {
     /** Slowing the keys' briefs saves nothing: each would come by a miss instead, at several times the price. */
     double bytesPerSecondOf(CopyRank rank) {
         boolean isExempt = rank.kind() == CopyRank.Kind.WORKING_SET && settings.transferBytesPerSecond() == 0;
-        return isExempt ? Math.max(bytesPerSecond, LEAST_BRIEF_BYTES_PER_SECOND) : bytesPerSecond;
+        return isExempt ? Math.max(bytesPerSecond, (double) settings.briefBytesPerSecond()) : bytesPerSecond;
     }
 
     boolean hasTimeToSpare() {

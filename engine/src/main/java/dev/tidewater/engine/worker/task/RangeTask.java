@@ -1,4 +1,5 @@
 package dev.tidewater.engine.worker.task;
+import java.time.Duration;
 
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * WAITING   → OPEN       every predecessor is closed
- * OPEN      → RELEASING  the grant names successors; it processes nothing more
+ * OPEN      → RELEASING  the grant names successors, and its turn has come; it processes nothing more
  * RELEASING → RELEASED   its keys have no request open, and its last checkpoint is sealed in a commit
  * RELEASED  → CLOSED     that commit counts; successors are told, and which of its outputs are still pending
  * </pre>
@@ -69,7 +70,10 @@ public final class RangeTask implements Participant {
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
-    private final long grantedNanos;
+
+    /** When it was granted, or its turn was to come. */
+    private final long dueNanos;
+
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
@@ -82,6 +86,7 @@ public final class RangeTask implements Participant {
     private List<Ancestor> ancestors = List.of();
 
     private boolean reportedLanded;
+    private boolean awaitsTurn;
     private boolean requestsHaveEnded;
     private boolean leavesRequestsOpen;
 
@@ -93,7 +98,8 @@ public final class RangeTask implements Participant {
         this.frozenCopies = frozenCopies;
         this.workshop = workshop;
         this.grant = grant;
-        this.grantedNanos = workshop.facilities().ports().loop().nanos();
+        long grantedNanos = workshop.facilities().ports().loop().nanos();
+        this.dueNanos = grantedNanos + Duration.ofMillis(grant.turnInMillis()).toNanos();
         this.turn = new TaskPriority(grantedNanos);
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
@@ -175,10 +181,10 @@ public final class RangeTask implements Participant {
         return timestamp < 0 ? 0 : Math.max(0, nowMillis - timestamp);
     }
 
-    /** How long this term has kept the range's oldest event waiting for a commit. Before it begins, that is since its grant. */
+    /** How long this term has kept the range's oldest event waiting for a commit. Before it begins, that is since its turn came. */
     public long waitedNanos(long nowNanos) {
         return switch (phase) {
-            case WAITING -> nowNanos - grantedNanos;
+            case WAITING -> Math.max(0, nowNanos - dueNanos);
             case OPEN ->
                 Math.max(processor().oldestEventNanos(nowNanos), processor().unreadNanos(nowNanos));
             case RELEASING, RELEASED, CLOSED -> 0;
@@ -435,8 +441,14 @@ public final class RangeTask implements Participant {
     }
 
     private void releaseIfSucceeded() {
-        if (!grant.successors().isEmpty()) {
+        if (grant.successors().isEmpty()) {
+            return;
+        }
+        if (grant.turnInMillis() == 0) {
             release();
+        } else if (phase == Phase.OPEN && !awaitsTurn) {
+            awaitsTurn = true;
+            workshop.facilities().ports().loop().schedule(Duration.ofMillis(grant.turnInMillis()), this::release);
         }
     }
 

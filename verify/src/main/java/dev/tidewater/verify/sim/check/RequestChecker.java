@@ -1,4 +1,5 @@
 package dev.tidewater.verify.sim.check;
+import dev.tidewater.verify.sim.world.MoveSituation;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.FencingToken;
@@ -138,7 +139,7 @@ public final class RequestChecker {
         }
 
         private void checkOwner(Request request) {
-            if (grantsFor(request).noneMatch(grant -> grant.successors().isEmpty())) {
+            if (grantsFor(request).noneMatch(grant -> grant.successors().isEmpty() || grant.turnInMillis() > 0)) {
                 throw new Violation("P16", host + " made " + request + " after it was told to release that key");
             }
         }
@@ -182,11 +183,15 @@ public final class RequestChecker {
                     inFlight = new HashMap<>();
                     assignments.clear();
                 }
-                case Message.Assignment assignment ->
+                case Message.Assignment assignment -> {
+                    if (assignment.grants().stream().anyMatch(grant -> grant.turnInMillis() > 0)) {
+                        coverage.reached(MoveSituation.TURN_AWAITED);
+                    }
                     assignments.merge(
                             assignment.admission().term(),
                             assignment,
                             (known, news) -> news.version() > known.version() ? news : known);
+                }
                 case Message.Handover handover -> onReleased(handover.closing());
                 case Message.Heartbeat heartbeat ->
                     heartbeat.report().released().forEach(this::onReleased);

@@ -1,4 +1,6 @@
 package dev.tidewater.verify.sim.cluster;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
@@ -53,15 +55,19 @@ public record Scenario(
         boolean longAbsence) {
 
     public static Scenario draw(Dice dice) {
+        return draw(dice, () -> dice.between(1, 5), 0, List.of());
+    }
+
+    private static Scenario draw(Dice dice, IntSupplier partitions, long transferBytesPerSecond, List<Order> sureOrders) {
         // A forgotten id and a broker's wrong stamps are within the fault model, but not together.
         int oddity = dice.below(10);
         return new Scenario(
-                dice.between(1, 5),
+                partitions.getAsInt(),
                 dice.between(1, 3),
                 dice.between(1, 5),
                 dice.between(0, 2),
                 dice.between(1, 3),
-                drawSettings(dice),
+                drawSettings(dice, transferBytesPerSecond),
                 dice.uniform(500 * MILLIS, 3 * SECONDS),
                 dice.pick(List.of(Partitioner.MURMUR2, Partitioner.CRC32)),
                 dice.pick(List.of(OnFailure.values())),
@@ -71,7 +77,7 @@ public record Scenario(
                 (int) dice.spread(200, 2000),
                 some(dice, LedgerEvent.Kind.values(), dice.between(3, 40)),
                 dice.uniform(3 * SECONDS, 10 * SECONDS),
-                some(dice, Order.values(), dice.between(1, 8)),
+                Stream.concat(some(dice, Order.values(), dice.between(1, 8)).stream(), sureOrders.stream()).toList(),
                 dice.spread(300 * MILLIS, 3 * SECONDS),
                 dice.chance(0.08) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 30)),
                 dice.spread(100 * MILLIS, 1500 * MILLIS),
@@ -79,6 +85,11 @@ public record Scenario(
                 dice.chance(0.5) ? Integer.MAX_VALUE - (int) dice.spread(1, 300) : 0,
                 oddity == 0 ? dice.spread(10, 2_000) : 0,
                 oddity >= 8);
+    }
+
+    /** Rescales are frequent, and copies so slow that even these small ranges change hands in long turns. */
+    public static Scenario drawWithTurns(Dice dice) {
+        return draw(dice, () -> dice.between(4, 8), dice.spread(2_000, 20_000), List.of(Order.RESCALE, Order.FLAP));
     }
 
     /** A few keys read a little of their large maps, and snapshots are frequent, so working sets are worth saving and restoring. */
@@ -172,7 +183,7 @@ public record Scenario(
     }
 
     /** Small enough that eviction, snapshots, merges and collection happen all the time. */
-    private static Settings drawSettings(Dice dice) {
+    private static Settings drawSettings(Dice dice, long transferBytesPerSecond) {
         return new Settings(
                 Duration.ofMillis(dice.spread(5, 80)),
                 dice.chance(0.1) ? Settings.DEFAULTS.commitBytes() : (int) dice.spread(300, 100_000),
@@ -181,7 +192,7 @@ public record Scenario(
                 Duration.ofMillis(dice.spread(300, 4_000)),
                 (int) dice.spread(64, 2_048),
                 (int) dice.spread(256, 16_384),
-                0,
+                transferBytesPerSecond,
                 Duration.ofMillis(dice.spread(500, 10_000)),
                 Duration.ofMillis(dice.spread(600, 2_000)),
                 Duration.ofMillis(dice.spread(200, 2_000)),

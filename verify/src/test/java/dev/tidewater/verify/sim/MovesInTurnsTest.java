@@ -1,0 +1,100 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Wiretap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A worker gives four of its eight partitions to a new one. Copies are so slow that each turn is as long as it may be. */
+class MovesInTurnsTest extends StagedFleet {
+    private final Set<Epoch> handedOver = new HashSet<>();
+
+    MovesInTurnsTest() {
+        super(8, Sizes.transferring(100));
+    }
+
+    @BeforeEach
+    void start() {
+        cluster.tap((_, ports) -> ports.withNetwork(new Wiretap(ports.network(), message -> {
+            if (message instanceof Message.Handover handover) {
+                handedOver.add(handover.closing().epoch());
+            }
+        })));
+        startUnderLoad(1, 1);
+        pass(35);
+        handedOver.clear();
+    }
+
+    @AfterEach
+    void end() {
+        assertEveryEventIsAnswered();
+    }
+
+    @Test
+    void rangesChangeHandsOneAfterAnotherWithinThreeSeconds() {
+        growByOne();
+        List<Integer> counts = new ArrayList<>();
+        for (int look = 0; look < 30; look++) {
+            world.timeline().runFor(100 * MILLIS);
+            counts.add(handedOver.size());
+        }
+
+        assertThat(counts.stream().distinct()).containsExactly(1, 2, 3, 4);
+        assertThat(takeLongestWaitMillis()).isLessThan(300);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void readsDoNotWaitForATurn() {
+        growByOne();
+        List<Result<?>> answers = new ArrayList<>();
+        for (int key = 0; key < scenario.keys(); key++) {
+            operator.client().read(Codecs.STRING.encode("k" + key), false, answers::add);
+        }
+        world.timeline().runFor(300 * MILLIS);
+
+        assertThat(handedOver).hasSizeLessThan(4);
+        assertThat(answers).hasSize(scenario.keys()).allMatch(Result.Ok.class::isInstance);
+    }
+
+    @Test
+    void turnsComeWithNoController() {
+        growByOne();
+        cluster.controllers().forEach(Machine::kill);
+        pass(3);
+
+        assertThat(handedOver).hasSize(4);
+    }
+
+    @Test
+    void aSavepointCallsTheTurnsOff() {
+        growByOne();
+        operator.client().save("now", _ -> {});
+        world.timeline().runFor(500 * MILLIS);
+
+        assertThat(handedOver).hasSize(4);
+    }
+
+    @Test
+    void anOrderThatOvertakesTheTurnsDelaysNothing() {
+        growByOne();
+        order(new Command.Rescale(1));
+        pass(4);
+
+        assertThat(activeWorkers()).hasSize(1);
+        assertThat(takeLongestWaitMillis()).isLessThan(300);
+    }
+}
