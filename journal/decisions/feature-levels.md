@@ -22,6 +22,22 @@ The control log alone is not enough. The model shows that a deposed leader of an
 **The level rises by itself.** Level 1 holds fixes for wrong answers, and a job whose operator forgets a command would never get them.
 So the way back is the option, `--feature-level`. It gains nothing else.
 
+## Fixes that need no level
+We first gated every new field, and so left two wrong answers in jobs that were created at level 0. `TABLES` seed 9 found one of them.
+A field needs a level only if an older build that skips it does worse than it did before. Every gate was then read with that question.
+
+| fix | at level 0 |
+| --- | --- |
+| A load takes no row that is deleted already | On. It was also off at level 1, for a table that starts at a given offset or resumes from a savepoint before its first read. A load that `f82a90be` left half done may hold such rows, so it blocks at any gap until it has caught up |
+| A table that was written in key order keeps its rows' times | On. Its `Feature` is deleted |
+| A table whose topic has grown, a growing input, a verdict on a schema, a change of the graph | Refused or blocked, with the reason. No answer is wrong |
+| Firm floors, ids of results, inherited outputs, a platform's word on a dead machine | The job waits, or asks the operator. No answer is wrong |
+| Example values of codecs | A codec whose code has changed needs the operator's word |
+| The time in a fencing token | It is 0. An older leader would drop the time when it restates the log, and tokens would then go backwards within one job |
+| A join that is behind | **Off.** An older build would take the records between stages for bad ones. Until the level rises, such a join takes records as they arrive |
+
+The other features change only speed, size or what is reported.
+
 ## How it is tested
 - In one seed of ten the job starts pinned at level 0. In another, its processes support only level 0 and are replaced during the storm, while an operator keeps asking for the raise.
   Both builds are the same classes there, so the simulator tests the protocol and not the bytes.

@@ -31,5 +31,5 @@ Somebody who wrote none of these changes read every place where a test or the si
 ## `TABLES` seed 9
 At `2543fb3b` a deleted row was joined. The seed has a rollout, in which a simulated older build created the job at feature level 0. A load is proof against a replica that has lost a tombstone only
 from level 1. The simulation already meant to leave that case out, but covered only a pinned level. Such a job now gets no election of a cleaned replica; it keeps all other faults, and seeds whose jobs are created at level 1 are unchanged.
-So the fault of `f82a90be` remains for a job that is created at level 0, which the manual now says.
+That hid a wrong answer, so it was undone. The simulation is as it was, and [a load is now proof at every level](../decisions/feature-levels.md#fixes-that-need-no-level).
 A second reader found the change as strict at level 1: no checker or draw has changed, and only the one seed in ten that has a rollout can be spared.

@@ -21,9 +21,6 @@ public enum Feature {
     /** A range reads several partitions after its input has grown. An older build would forget how far it has come in them. */
     GROWING_INPUTS(1),
 
-    /** A new job gives every row that a table has by then its own time, and holds the table's watermark back meanwhile. */
-    VERSION_LOADS(1),
-
     /** A range changes hands while some of its results are unpublished. */
     INHERITED_OUTPUTS(1),
 

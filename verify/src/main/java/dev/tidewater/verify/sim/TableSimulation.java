@@ -17,7 +17,6 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -71,10 +70,6 @@ final class TableSimulation extends Simulation {
     private int electionsLeft;
     private int versions;
     private boolean created;
-
-    /** In a rollout the older build may create the job. Such a load is not proof against a replica that has lost a tombstone. */
-    private boolean loadsAsAnOlderBuild;
-
     private boolean storming = true;
     private boolean compacted;
     private Optional<String> refusal = Optional.empty();
@@ -162,10 +157,7 @@ final class TableSimulation extends Simulation {
     }
 
     private void onDecision(ControlEvent event) {
-        if (event instanceof ControlEvent.Created creation) {
-            created = true;
-            loadsAsAnOlderBuild = !creation.layout().has(Feature.GROWN_TABLES);
-        }
+        created |= event instanceof ControlEvent.Created;
         if (event instanceof ControlEvent.Closed(Checkpoint closing)) {
             if (closing.offset() > PreloadOffsets.FIRST && PreloadOffsets.contains(closing.offset())) {
                 world.coverage()
@@ -318,7 +310,7 @@ final class TableSimulation extends Simulation {
                         reader.workerId() == null
                                 ? TableSituation.REPLICA_CHANGED_UNDER_THE_CONTROLLER
                                 : TableSituation.REPLICA_CHANGED_UNDER_A_WORKER);
-        if (dice.chance(0.5) && !loadsAsAnOlderBuild) {
+        if (dice.chance(0.5)) {
             compacted = true;
             partition.electCleanedReplica(timeline().wallMillis() - RETENTION_MILLIS);
         } else {

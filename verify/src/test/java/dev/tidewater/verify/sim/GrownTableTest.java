@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new job loads a table with a past. A row is a number, and each use gives its key's row, or 0 if there is none. */
 class GrownTableTest {
@@ -247,8 +249,10 @@ class GrownTableTest {
             assertRowsAreRight();
         }
 
-        @Test
-        void keepsNoDeletedRowIfABetterCleanedReplicaTakesOverDuringItsLoad() {
+        @ParameterizedTest
+        @ValueSource(ints = {0, 1})
+        void keepsNoDeletedRowIfABetterCleanedReplicaTakesOverDuringItsLoad(int featureLevel) {
+            cluster.pinFeatureLevel(featureLevel);
             grow(1);
             write(_ -> true, 1L);
             Entry filler =

@@ -14,7 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new job joins a backlog, as of its times, with a table that was written in key order. Each key has two versions of its row. */
 class VersionLoadTest extends StagedCounts {
@@ -29,8 +30,10 @@ class VersionLoadTest extends StagedCounts {
         this.stopsHalfway = stops;
     }
 
-    @Test
-    void everyRecordFindsItsVersionThoughTheLoadIsRescaledAndKilledHalfway() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void everyRecordFindsItsVersionThoughTheLoadIsRescaledAndKilledHalfway(int featureLevel) {
+        cluster.pinFeatureLevel(featureLevel);
         for (int key = 0; key < KEYS; key++) {
             produce(ROWS, key, key, 1_000);
             produce(ROWS, key, KEYS + key, 3_000);

@@ -8,7 +8,6 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Topics;
@@ -108,8 +107,7 @@ public final class InputSurvey {
         return prepared.inputs()
                 .get(stage)
                 .state()
-                .withLoadsVersions(prepared.has(Feature.VERSION_LOADS)
-                        && job.stages().get(stage).readsVersions());
+                .withLoadsVersions(job.stages().get(stage).readsVersions());
     }
 
     /** The offsets that a stage may pass if they expire unread. A stage that was told where to start skips nothing unasked. */

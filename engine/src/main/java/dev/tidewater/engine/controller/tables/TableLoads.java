@@ -106,8 +106,9 @@ final class TableLoads {
         @Override
         public void onWritten(List<TableLoad.Preload> preloads) {
             InputState input = topology.inputs().get(number).state();
-            Optional<TableLoad> load =
-                    Optional.of(new TableLoad(startedMillis, preloads)).filter(_ -> topology.has(Feature.GROWN_TABLES));
+            // Without preloads this needs no feature level: an older build that skips it loads the table as it always
+            // did.
+            Optional<TableLoad> load = Optional.of(new TableLoad(startedMillis, preloads));
             then.accept(topology.with(number, input.withTableLoad(load)));
         }
 

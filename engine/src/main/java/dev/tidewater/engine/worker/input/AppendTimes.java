@@ -11,6 +11,9 @@ final class AppendTimes {
     /** So that the checkpoints of an idle range seldom change. */
     private static final long STEP_MILLIS = Duration.ofSeconds(10).toMillis();
 
+    /** Before every record. Unlike 0, it does not let a later owner go by the time when the job was created. */
+    private static final long LONG_AGO_MILLIS = 1;
+
     private record End(long offset, long seenMillis) {}
 
     private final Checkpoint start;
@@ -31,10 +34,15 @@ final class AppendTimes {
      * @param endOffset where the partition ends now
      */
     void beginIfNew(InputState input, int partition, long endOffset, long nowMillis) {
+        long backlogEnd = input.backlogEndOf(partition);
+        if (loadEnd == 0 && start.offset() < backlogEnd && start.source().unreadSinceMillis() != 0) {
+            // A build that took deleted rows began this load, so a tombstone of any age may matter.
+            passedMillis = LONG_AGO_MILLIS;
+            loadEnd = backlogEnd;
+        }
         if (passedMillis != 0) {
             return;
         }
-        long backlogEnd = input.backlogEndOf(partition);
         boolean isNew = start.offset() <= backlogEnd
                 && start.source().readEnds().isEmpty()
                 && start.source().leads().isEmpty()
@@ -43,9 +51,7 @@ final class AppendTimes {
         passedMillis = isNew
                 ? nowMillis
                 : input.tableLoad().map(TableLoad::startedMillis).orElse(0L);
-        if (input.tableLoad().isPresent()) {
-            loadEnd = Math.max(backlogEnd, isNew ? endOffset : loadEnd);
-        }
+        loadEnd = Math.max(backlogEnd, isNew ? endOffset : loadEnd);
     }
 
     long loadEnd() {
