@@ -12,7 +12,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 - The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.
-- Loads of timers with large keys are [limited by their number](../decisions/large-keys.md), and are outside any budget of memory.
 
 **Remedies and upgrades**
 - A new build that replays an earlier one's control log may keep a snapshot to go back to whose runs have been collected.

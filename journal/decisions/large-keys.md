@@ -19,8 +19,15 @@ Its horizon is then only a prefix, which may sort before timers that have fired.
 
 **No new format.** Readers already took an index entry as a bound. Keys and names of up to 128 bytes are written as before, and their timers behave as before.
 
-**Few loads at once.** A new owner asked for the first timer of all its key groups together. With 1,500 timers of 700 kB in 16 ranges, that exhausted 512 MB after a kill, and again after a restart.
-A range now has four such loads under way, and more only once four have ended without a large key. That costs a new owner of ordinary timers one more round trip.
-From the same stored state all 1,500 then fired, in about six minutes on crowded cores.
+**Loads that are bounded in bytes.** A new owner asks for the first timers of all its key groups together. With 1,500 timers of 700 kB in 16 ranges, that exhausted 512 MB after a kill, and again after a restart.
 
-**What is left.** Timers of one instant whose keys share a long prefix have no short separator. A range whose first four key groups begin with small keys still asks for the other sixty at once.
+| option | a range's first loads | why it won or lost |
+| --- | --- | --- |
+| Four loads at once, and more only once four have ended without a large key | two round trips | It was built first, and all 1,500 fired. But a range whose first four key groups began with small keys still asked for the other sixty at once. |
+| Always four at once | 16 round trips | Every job with timers would pay for that in each move, and most when it reads the store. Not built. |
+| **The query says how long a name it will take** | one round trip, and under 1 MB | It needs no guess about keys that nobody has seen. |
+
+The reader of SST files and the old owner both end their answer at the first 8 kB of a longer name (`LongNames`). That prefix tells the timer's time, and the whole name is loaded only when it is the next of its range.
+An older build ignores the limit, and its larger answer is still right.
+
+**What is left.** Timers of one instant whose keys share a long prefix have no short separator.

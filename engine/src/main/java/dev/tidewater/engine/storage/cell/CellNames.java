@@ -67,10 +67,14 @@ public final class CellNames {
      * otherwise a prefix of it that is longer than any usual name.
      */
     public static byte[] separator(byte[] before, byte[] name) {
-        if (name.length <= USUAL_BYTES) {
+        return separator(before, name, USUAL_BYTES);
+    }
+
+    static byte[] separator(byte[] before, byte[] name, int usualBytes) {
+        if (name.length <= usualBytes) {
             return name;
         }
-        int length = Math.max(USUAL_BYTES, Arrays.mismatch(before, name)) + 1;
+        int length = Math.max(usualBytes, Arrays.mismatch(before, name)) + 1;
         return length < name.length ? Arrays.copyOf(name, length) : name;
     }
 

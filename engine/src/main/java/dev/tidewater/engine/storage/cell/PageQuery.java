@@ -8,6 +8,7 @@ import dev.tidewater.engine.wire.Field;
  *
  * @param aheadBytes the page should go on past {@code until} until it holds this much, as far as that needs no further read
  * @param backward whether the answer is instead to reach up to {@code until}, and may start after {@code from}
+ * @param maxNameBytes unless 0, a forward answer should {@linkplain LongNames end before} the first name that is longer
  */
 public record PageQuery(
         @Field(1) byte[] key,
@@ -15,7 +16,12 @@ public record PageQuery(
         @Field(3) byte[] until,
         @Field(4) int wantedBytes,
         @Field(value = 5, optional = true) int aheadBytes,
-        @Field(value = 6, optional = true) boolean backward) {
+        @Field(value = 6, optional = true) boolean backward,
+        @Field(value = 810, optional = true) int maxNameBytes) {
+    public PageQuery(byte[] key, byte[] from, byte[] until, int wantedBytes, int aheadBytes, boolean backward) {
+        this(key, from, until, wantedBytes, aheadBytes, backward, 0);
+    }
+
     public PageQuery(byte[] key, byte[] from, byte[] until, int wantedBytes, int aheadBytes) {
         this(key, from, until, wantedBytes, aheadBytes, false);
     }
@@ -25,11 +31,15 @@ public record PageQuery(
     }
 
     public PageQuery withKey(byte[] otherKey) {
-        return new PageQuery(otherKey, from, until, wantedBytes, aheadBytes, backward);
+        return new PageQuery(otherKey, from, until, wantedBytes, aheadBytes, backward, maxNameBytes);
     }
 
     public PageQuery withAheadBytes(int bytes) {
-        return new PageQuery(key, from, until, wantedBytes, bytes, backward);
+        return new PageQuery(key, from, until, wantedBytes, bytes, backward, maxNameBytes);
+    }
+
+    public PageQuery withMaxNameBytes(int bytes) {
+        return new PageQuery(key, from, until, wantedBytes, aheadBytes, backward, bytes);
     }
 
     /** Whether the page between two names has what the asker needs first. */

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.LongNames;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
@@ -20,9 +21,13 @@ final class LayeredRead {
     /** @param pageBytes where the answer to a forward query is cut */
     static List<Page> read(List<SstReader> newestFirst, PageQuery query, int pageBytes) throws IOException {
         RangeDeletions deletions = deletionsOf(newestFirst, query.key());
-        if (query.backward()) {
-            return readBackward(newestFirst, deletions, query);
-        }
+        return query.backward()
+                ? readBackward(newestFirst, deletions, query)
+                : LongNames.cutBefore(query, readForward(newestFirst, deletions, query, pageBytes));
+    }
+
+    private static List<Page> readForward(
+            List<SstReader> newestFirst, RangeDeletions deletions, PageQuery query, int pageBytes) throws IOException {
         if (deletions.isEmpty()) {
             return Lookup.of(query).readFrom(newestFirst, pageBytes);
         }

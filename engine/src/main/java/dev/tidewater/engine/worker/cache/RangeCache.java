@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.cache;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.LongNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -251,8 +252,9 @@ public final class RangeCache {
      * @param extraBytes room for the brief of the key's working set, which follows them
      */
     public List<Page> answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
-        List<Page> pages = new ArrayList<>();
-        memory.export.addAnswer(key, loaded, query, pages);
+        List<Page> row = new ArrayList<>();
+        memory.export.addAnswer(key, loaded, query, row);
+        List<Page> pages = LongNames.cutBefore(query, row);
         if (extraBytes > 0) {
             memory.export.addWorkingSet(key, extraBytes, WorkingSetPart.BRIEF, pages);
         }

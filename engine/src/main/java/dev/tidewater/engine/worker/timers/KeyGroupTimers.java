@@ -25,7 +25,8 @@ import java.util.TreeMap;
  * <p>{@code near} holds exactly the timers whose names are before {@code horizon}. Of the rest it knows nothing.
  *
  * <p>A name holds its timer's key, and a worker has thousands of grains. So a timer that is too large to be near stays beyond the
- * horizon, which then tells its time, until it is {@linkplain #admitLarge admitted} as the next of its whole range.
+ * horizon, which then tells its time, until it is {@linkplain #admitLarge admitted} as the next of its whole range. Until then no
+ * load brings it either, so all grains can load at once.
  */
 final class KeyGroupTimers {
     /** Not counting those that have been shown to a look ahead, which bounds them itself. */
@@ -63,7 +64,7 @@ final class KeyGroupTimers {
 
     private long unshownBytes;
 
-    /** The length of the name at the horizon, if that was dropped for its size; or else 0. */
+    /** The name at the horizon is at least this long, if it was dropped or left out for its size; or else 0. */
     private int droppedBytes;
 
     /** Up to this time, the first timer that is not shown may be of any size. */
@@ -172,7 +173,7 @@ final class KeyGroupTimers {
     boolean readOn(int timers) {
         while (unshownCount() < timers && unshownBytes + droppedBytes <= MOST_NEAR_BYTES && !isAtEnd()) {
             CachedKey cached = cache.key(key);
-            PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
+            PageQuery query = queryOf(READ_BYTES);
             if (!cache.knows(cached, LoadedPages.NONE, query)) {
                 return false;
             }
@@ -183,10 +184,6 @@ final class KeyGroupTimers {
 
     boolean isLoading() {
         return loading;
-    }
-
-    boolean hasLargeKeys() {
-        return Math.max(droppedBytes, unshownBytes) > MOST_NEAR_BYTES;
     }
 
     /** Whether a key may have a timer whose name is before a bound. */
@@ -220,10 +217,14 @@ final class KeyGroupTimers {
     void load(Runnable onLoaded) {
         loading = true;
         int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN;
-        cache.load(cache.key(key), new PageQuery(key, horizon, end, bytes), () -> {
+        cache.load(cache.key(key), queryOf(bytes), () -> {
             loading = false;
             onLoaded.run();
         });
+    }
+
+    private PageQuery queryOf(int bytes) {
+        return new PageQuery(key, horizon, end, bytes).withMaxNameBytes(awaitsTheAdmitted() ? 0 : MOST_NEAR_BYTES);
     }
 
     private void take(Page page) {
@@ -239,7 +240,7 @@ final class KeyGroupTimers {
                     .ifPresent(hold -> holds.put(near.getLast(), hold));
         }
         horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
-        droppedBytes = 0;
+        droppedBytes = horizon.length > MOST_NEAR_BYTES && !awaitsTheAdmitted() ? horizon.length : 0;
         // After an empty page, a shorter horizon would lead to that page again.
         if (page.cells().length > 0) {
             shortenHorizon();
@@ -258,7 +259,15 @@ final class KeyGroupTimers {
     }
 
     private boolean holdsOnlyTheAdmitted() {
-        return unshownCount() == 1 && admittedMillis.isPresent() && millisAt(shown) <= admittedMillis.getAsLong();
+        return unshownCount() == 1 && isNextAdmitted();
+    }
+
+    private boolean awaitsTheAdmitted() {
+        return unshownCount() == 0 && isNextAdmitted();
+    }
+
+    private boolean isNextAdmitted() {
+        return admittedMillis.isPresent() && millisAt(shown) <= admittedMillis.getAsLong();
     }
 
     /** It may go back past long names, so a timer with one must have lost its cell as soon as it has fired. */

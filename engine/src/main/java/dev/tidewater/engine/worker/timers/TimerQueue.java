@@ -22,9 +22,6 @@ public final class TimerQueue {
     /** How many timers a grain is to know beyond those that it has shown, so that a look ahead seldom waits for it. */
     private static final int TIMERS_AHEAD = KeyGroupTimers.MOST_NEAR / 2;
 
-    /** A load brings a whole timer, however large its key. So only these few go together while the keys may be large. */
-    private static final int CAUTIOUS_LOADS = 4;
-
     private final int firstGrain;
     private final KeyGroupTimers[] grains;
     private final TimeOfDay clock;
@@ -35,10 +32,6 @@ public final class TimerQueue {
 
     private final long[] unshownMillis;
     private int first;
-    private int loadsInFlight;
-
-    private long loadsDone;
-    private boolean hasLargeKeys;
 
     /** @param wake runs when timers that were not in memory have come */
     public TimerQueue(RangeCache cache, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
@@ -146,22 +139,14 @@ public final class TimerQueue {
         if (grain.unshownCount() >= TIMERS_AHEAD) {
             return;
         }
-        if (!grain.readOn(TIMERS_AHEAD) && !grain.isLoading() && hasRoomForALoad()) {
-            loadsInFlight++;
+        if (!grain.readOn(TIMERS_AHEAD) && !grain.isLoading()) {
             grain.load(() -> {
-                loadsInFlight--;
                 // At once, since a small cache might drop the pages before the range's next turn.
                 readOn(index);
-                loadsDone++;
-                hasLargeKeys |= grain.hasLargeKeys();
                 wake.run();
             });
         }
         reorder(index);
-    }
-
-    private boolean hasRoomForALoad() {
-        return loadsInFlight < CAUTIOUS_LOADS || (loadsDone >= CAUTIOUS_LOADS && !hasLargeKeys);
     }
 
     private void reorder(int index) {

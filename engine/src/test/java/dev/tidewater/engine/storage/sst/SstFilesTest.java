@@ -180,7 +180,22 @@ class SstFilesTest {
     }
 
     @Test
-    void soAreLongNames() throws IOException {
+    void anAnswerEndsBeforeANameThatIsTooLongForItsQuery() throws IOException {
+        NavigableMap<byte[], byte[]> cells = randomCells("slots", 3);
+        byte[] longName = Arrays.copyOf(Cells.name("slots", 1), 20_000);
+        cells.put(longName, new byte[1]);
+        List<SstView> layers = List.of(fold("long", List.of(Cells.group("key", cells))));
+
+        Page page = files.read(
+                layers,
+                Cells.restOfState("key", CellNames.startOf("slots"), 1 << 20).withMaxNameBytes(500));
+
+        assertThat(Cells.describe(page)).hasSize(2);
+        assertThat(page.until()).isEqualTo(Arrays.copyOf(longName, 501));
+    }
+
+    @Test
+    void longNamesAreFoundButLeftOutOfTheRoot() throws IOException {
         NavigableMap<byte[], byte[]> cells = Cells.none();
         for (int subKey = 0; subKey < 200; subKey++) {
             byte[] name = Arrays.copyOf(Cells.name("slots", subKey / 3), 20_000);
