@@ -30,6 +30,7 @@
     <module>node</module>
     <module>bench</module>
     <module>verify</module>
+    <module>promises</module>
   </modules>
 
   <properties>
