@@ -52,7 +52,7 @@ case $1 in
   doctor) "${java[@]}" -Xmx4g check.Doctor "$2"; exit ;;
 esac
 
-[ "$(id -u)" = 0 ] && type ip nft unshare >/dev/null || { echo "The check needs root, ip, nft and unshare."; exit 2; }
+{ [ "$(id -u)" = 0 ] && type ip nft unshare >/dev/null; } || { echo "The check needs root, ip, nft and unshare."; exit 2; }
 
 # Every process ends with these namespaces, and no packet or rule leaves them.
 echo "The run is in $work."

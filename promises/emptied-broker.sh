@@ -3,7 +3,7 @@
 # killed, one's disk is emptied (or none's), and all come back at once.
 # It prints how many acknowledged records are left, and exits with 1 if any is gone. It needs root and kcat.
 # It starts itself again as the first process of new namespaces, so it can meet nobody else's ports or processes.
-[ $$ = 1 ] && [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --pid --mount-proc --fork --kill-child "$0" "$@"
+{ [ $$ = 1 ] && [ -n "${INSIDE:-}" ]; } || INSIDE=1 exec unshare --net --pid --mount-proc --fork --kill-child "$0" "$@"
 ip link set lo up
 tw=${TIDEWATER:-$(dirname "$0")/../tidewater} emptied=${1:-2} paused=${2:-} kafka=127.0.0.1:21101,127.0.0.1:21102,127.0.0.1:21103
 work=$(mktemp -d)

@@ -26,7 +26,7 @@ final class ChangeJudge {
     private record Result(
             long seen, int partition, String key, String text, String trace, String eventTime, String resultId) {
         String field(int index) {
-            return text.split(",")[index];
+            return text.split(",", 0)[index];
         }
 
         long number(int index) {

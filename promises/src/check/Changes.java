@@ -29,7 +29,7 @@ final class Changes {
     void run(String choice, int stormSeconds) throws Exception {
         Thread load = takeOverFromAGroup();
         boolean alive = run.calm("at the start");
-        for (String change : choice.contains("=") ? List.of(choice.split("=")[1].split(",")) : ALL) {
+        for (String change : choice.contains("=") ? List.of(choice.split("=", 0)[1].split(",")) : ALL) {
             if (alive) {
                 note("phase", change);
                 switch (change) {

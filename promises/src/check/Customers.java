@@ -37,6 +37,7 @@ final class Customers {
     }
 
     /** A post is: topic, partition, offset, start, end, key, text. That of the operation "delete" is sent as a tombstone. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback records the outcome.
     private void post(String topic, int partition, String key, long time, String op) {
         Entry entry = new Entry(clients.ids.incrementAndGet(), time, op, random.nextInt(20));
         var record = new ProducerRecord<>(

@@ -86,7 +86,7 @@ public final class Judge {
     }
 
     void fail(String ids, String example) {
-        for (String id : (ids + (ids.matches(".*PR[1-7]\\b.*") ? " PR15" : "")).split(" ")) {
+        for (String id : (ids + (ids.matches(".*PR[1-7]\\b.*") ? " PR15" : "")).split(" ", 0)) {
             if (counts.merge(id, 1L, Long::sum) <= 3) {
                 broken.computeIfAbsent(id, it -> new ArrayList<>()).add(example);
             }
@@ -123,7 +123,8 @@ public final class Judge {
                 "exports",
                 f -> exports.computeIfAbsent(f[0], it -> new HashMap<>())
                         .put(f[1], new Saved(parseLong(f[2]), f[3], f[4] + " " + f[5] + " " + f[6])));
-        notes("savepoint-complete").forEach(note -> asked.put(note[2].split(" ")[0], parseLong(note[2].split(" ")[1])));
+        notes("savepoint-complete")
+                .forEach(note -> asked.put(note[2].split(" ", 0)[0], parseLong(note[2].split(" ", 0)[1])));
         totals.put("exports of savepoints compared", (long) exports.size());
         service();
         for (int i = 0; i < Clients.PARTITIONS; i++) {
@@ -169,15 +170,15 @@ public final class Judge {
         notes("fault").forEach(note -> count("faults"));
         notes("calm").forEach(note -> count("times that the job came to rest"));
         for (String[] note : notes("exit")) {
-            int code = Integer.parseInt(note[2].split(" ")[1]);
+            int code = Integer.parseInt(note[2].split(" ", 0)[1]);
             boolean termed = note[2].endsWith("after-sigterm");
             if (code == 137) {
                 // No process gives itself SIGKILL, so this is one more fault, dealt by the machine.
                 remarks.add(Tape.clock(parseLong(note[0])) + " something other than the check killed "
-                        + note[2].split(" ")[0] + ". See whether memory ran out.");
+                        + note[2].split(" ", 0)[0] + ". See whether memory ran out.");
             } else if (code == 1 && note[2].contains(" other-code ")) {
                 count("workers refused for their code");
-            } else if (!(code == 0 && (termed || note[2].startsWith("w")) || code == 143 && termed)) {
+            } else if (!((code == 0 && (termed || note[2].startsWith("w"))) || (code == 143 && termed))) {
                 fail(
                         code == 75 ? "PR42 PR58" : termed ? "PR42 PR55" : "PR42",
                         Tape.clock(parseLong(note[0])) + " a node exited: " + note[2]);
@@ -238,7 +239,7 @@ public final class Judge {
     private void service() {
         each("service", f -> {
             count("requests to the service");
-            String[] q = f[1].split(" ");
+            String[] q = f[1].split(" ", 0);
             answers.computeIfAbsent(q[1] + q[3], it -> new HashSet<>()).add(parseLong(f[2]));
             List<Due> events = due.getOrDefault(q[2], List.of());
             int before = Integer.parseInt(q[4]);
@@ -361,9 +362,9 @@ public final class Judge {
             }
             aside.forEach((place, expected) -> {
                 boolean after = start == null
-                        || start.containsKey(expected[1])
+                        || (start.containsKey(expected[1])
                                 && !expected[0].contains(" ")
-                                && parseLong(place.split(":")[1]) >= start.get(expected[1]).offset;
+                                && parseLong(place.split(":", 0)[1]) >= start.get(expected[1]).offset);
                 if (finished && after && !setAside.contains(place)) {
                     wrong(
                             expected[0].equals("late") ? "PR32" : "PR23",
@@ -396,7 +397,7 @@ public final class Judge {
                 if (!f[0].equals(name)) {
                     return;
                 }
-                boolean answered = f[7].equals("200") || f[7].equals("404") && f[4].equals("view");
+                boolean answered = f[7].equals("200") || (f[7].equals("404") && f[4].equals("view"));
                 count(answered ? "reads answered" : "reads that failed");
                 if (blind.stream()
                         .anyMatch(
@@ -477,7 +478,7 @@ public final class Judge {
             for (int n = 0; true; n++) {
                 Head head = heads.getLast();
                 for (Read read : pages.getOrDefault((int) head.events(), List.of())) {
-                    long from = parseLong(read.shown.split(",")[0]);
+                    long from = parseLong(read.shown.split(",", 0)[0]);
                     long hash = read.kind.equals("cells")
                             ? Rules.fold(0, model.scan(from, from + 40, false, 12))
                             : Rules.foldList(0, model.walk(false, 12));
@@ -608,7 +609,8 @@ public final class Judge {
                                         >= heads.getLast().events()
                                 : n > chain.size())) {
                     continue;
-                } else if (page ? n < 0 : n > chain.size() || !values.get(n).equals(read.shown)) {
+                }
+                if (page ? n < 0 : n > chain.size() || !values.get(n).equals(read.shown)) {
                     wrong(
                             "PR4" + (page ? " PR5 PR26" : "") + (read.stale ? " PR25" : ""),
                             key,
@@ -652,7 +654,7 @@ public final class Judge {
                     : start.get(key).n();
             for (Step step : latest.getOrDefault(key, List.of())) {
                 if (step.n() <= before
-                        || step.n() < values.size() && !values.get(step.n()).equals(step.text)) {
+                        || (step.n() < values.size() && !values.get(step.n()).equals(step.text))) {
                     wrong(
                             "PR22",
                             key,
@@ -698,7 +700,7 @@ public final class Judge {
                     }
                     expected.forEach((sender, rest) -> {
                         int saved = keys.containsKey(sender) ? keys.get(sender).n() : 0;
-                        if (last.getOrDefault(sender, 0L) > saved || !rest.isEmpty() && rest.peek().n <= saved) {
+                        if (last.getOrDefault(sender, 0L) > saved || (!rest.isEmpty() && rest.peek().n <= saved)) {
                             wrong(
                                     "PR62",
                                     group,
@@ -804,8 +806,8 @@ public final class Judge {
             }
             savesOf(key)
                     .forEach((n, names) -> names.forEach(export -> {
-                        long before =
-                                most.lowerEntry(asked.get(export.split("/")[0])).getValue();
+                        long before = most.lowerEntry(asked.get(export.split("/", 0)[0]))
+                                .getValue();
                         if (n < before) {
                             wrong(
                                     "PR62",
@@ -820,15 +822,15 @@ public final class Judge {
     private long lowestOffset(String export, int partition) {
         return notes("exported").stream()
                 .filter(note -> note[2].startsWith(export + " "))
-                .flatMap(note -> Stream.of(note[2].split(" ")[1].split(",")))
+                .flatMap(note -> Stream.of(note[2].split(" ", 0)[1].split(",")))
                 .filter(range -> range.startsWith(partition + ":"))
-                .mapToLong(range -> parseLong(range.split(":")[1]))
+                .mapToLong(range -> parseLong(range.split(":", 0)[1]))
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
 
     private static int numberOf(String value) {
-        return value.equals("none") ? 0 : Integer.parseInt(value.split(",")[0]);
+        return value.equals("none") ? 0 : Integer.parseInt(value.split(",", 0)[0]);
     }
 
     private static int eventsBefore(List<Due> events, long offset) {
@@ -906,7 +908,8 @@ public final class Judge {
                 // one.
                 List<Order> open = orders.stream()
                         .filter(order -> order.start < end
-                                && (order.start >= size.start || !order.sure && order.start > size.start - 60_000_000))
+                                && (order.start >= size.start
+                                        || (!order.sure && order.start > size.start - 60_000_000)))
                         .toList();
                 long drains = open.stream().filter(order -> order.workers < 0).count(), wanted = parseLong(f[5]);
                 if (open.stream().noneMatch(order -> order.workers >= wanted && order.workers - drains <= wanted)) {
@@ -937,7 +940,7 @@ public final class Judge {
             }
             slices.forEach((partition, bounds) -> bounds.forEach((from, until) -> {
                 Long next = bounds.higherKey(from);
-                if (next != null && (next < until || next > until && f[4].equals("true"))) {
+                if (next != null && (next < until || (next > until && f[4].equals("true")))) {
                     fail(
                             "PR6 PR54",
                             which + " has ranges that overlap or leave a gap in partition " + partition + ": "

@@ -162,7 +162,7 @@ final class Losses {
                         .filter(name -> name.matches("main-.*\\.marker\\..*"))
                         .findFirst()
                         .orElseThrow()
-                        .split("\\.")[0];
+                        .split("\\.", 0)[0];
             }
             cluster.nodes().forEach(Node::start);
             if (!run.calm("after the recovery")) {

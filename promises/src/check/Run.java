@@ -279,7 +279,7 @@ public final class Run {
         for (; now() < start + 180_000_000; sleep(250)) {
             JsonNode status = clients.status;
             if (clients.statusTime > start && (unrest = unrest(status, ends)) == null) {
-                note("calm", when + ", in " + (now() - start) / 100_000 / 10.0 + " s");
+                note("calm", when + ", in " + Math.floorDiv(now() - start, 100_000) / 10.0 + " s");
                 note("processor-seconds", cluster.processorSeconds());
                 for (JsonNode worker : status.path("workers")) {
                     if (worker.path("ranges").isEmpty()) {
@@ -310,9 +310,9 @@ public final class Run {
                 boolean first = range.path("stage").asText().matches("accounts|ticks");
                 if (!range.path("phase").asText().equals("settled")
                         || range.path("lag").asLong() > 3000
-                        || first
+                        || (first
                                 && range.path("offset").asLong()
-                                        < ends[range.path("topic_partition").asInt()]) {
+                                        < ends[range.path("topic_partition").asInt()])) {
                     return "a range is moving or behind: " + range;
                 }
             }

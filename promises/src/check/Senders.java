@@ -57,6 +57,7 @@ final class Senders {
     }
 
     /** An entry is: topic, partition, offset, start, end, key, text. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback records the outcome.
     private void send(KafkaProducer<String, String> producer, String topic, String key, Entry entry, String padding) {
         long start = now();
         clients.unanswered.incrementAndGet();
@@ -87,7 +88,7 @@ final class Senders {
             }
             long now = now() / 1000, second = now / 1000 % 30;
             String customer = "c" + random.nextInt(120);
-            if (second < 12 || second < 24 && Clients.partitionOf(customer) % 2 == now / 30_000 % 2) {
+            if (second < 12 || (second < 24 && Clients.partitionOf(customer) % 2 == now / 30_000 % 2)) {
                 long time = now - (random.nextInt(100) == 0 ? 2000 + random.nextInt(3000) : random.nextInt(1000));
                 send(producers.get("orders"), "orders", customer, entry(time, "order", random.nextInt(30)), "");
                 if (turn % 2 == 0) {

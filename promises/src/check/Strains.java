@@ -52,7 +52,7 @@ final class Strains {
     /** Returns whether the job came to rest afterwards. */
     boolean spring(String traps) {
         run.fill();
-        for (String trap : traps.split(",")) {
+        for (String trap : traps.split(",", 0)) {
             note("phase", trap);
             switch (trap) {
                 case "coming-home" -> comingHome();

@@ -15,7 +15,7 @@ final class TrialJudge {
 
     record Result(long seen, String key, String text) {
         long field(int i) {
-            return parseLong(text.split(",")[i]);
+            return parseLong(text.split(",", 0)[i]);
         }
     }
 
@@ -264,7 +264,8 @@ final class TrialJudge {
             }
             long[] session = open.get(order.key);
             if (session == null || time >= session[1]) {
-                open.put(order.key, session = new long[] {time, 0, 0});
+                session = new long[] {time, 0, 0};
+                open.put(order.key, session);
             } else {
                 sessions.remove(order.key + " " + session[0] + "," + session[1] + "," + session[2]);
             }

@@ -54,7 +54,7 @@ final class Trials {
         boolean alive = run.calm("at the start");
         Thread load = spawn("load", senders::load);
         sleep(8000);
-        for (String trial : choice.contains("=") ? List.of(choice.split("=")[1].split(",")) : ALL) {
+        for (String trial : choice.contains("=") ? List.of(choice.split("=", 0)[1].split(",")) : ALL) {
             if (alive) {
                 note("phase", trial);
                 begin(trial, stormSeconds);
@@ -95,15 +95,16 @@ final class Trials {
     private Matcher awaitReason(String pattern, String promises) {
         long start = now();
         Matcher[] found = {null};
-        if (!await(
-                90,
-                () -> clients.statusTime > start
-                        && !clients.status.at("/health/healthy").asBoolean()
-                        && (found[0] = Pattern.compile(pattern)
-                                        .matcher(clients.status
-                                                .at("/health/reasons")
-                                                .toString()))
-                                .find())) {
+        boolean isReported = await(90, () -> {
+            if (clients.statusTime <= start
+                    || clients.status.at("/health/healthy").asBoolean()) {
+                return false;
+            }
+            found[0] = Pattern.compile(pattern)
+                    .matcher(clients.status.at("/health/reasons").toString());
+            return found[0].find();
+        });
+        if (!isReported) {
             note(
                     "broken",
                     promises + ": for 90 s no status was unhealthy and said '" + pattern + "'; the last has "
@@ -116,7 +117,10 @@ final class Trials {
 
     private Clients.Answer insist(String what, String body) {
         Clients.Answer[] answer = {null};
-        await(60, () -> (answer[0] = clients.order(what, body)).code() == 200 || answer[0].code() == 400);
+        await(60, () -> {
+            answer[0] = clients.order(what, body);
+            return answer[0].code() == 200 || answer[0].code() == 400;
+        });
         return answer[0];
     }
 
