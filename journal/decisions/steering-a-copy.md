@@ -30,6 +30,24 @@ We found three possible reasons for a crawl by reading, and have not shown which
 A slow source could hold all of those places. And the largest files came last, often from one source. The window now follows the move's pace, a piece holds its place for 100 ms at most,
 and the range with the most left goes first. On separate machines, a new owner's five ranges of 1.6 GiB then all landed after 137.8 to 137.9 s, where the aim is 137.5.
 
+## The tail at 2 TB
+In [the second run of the whole fleet](../runs/the-fleet-on-separate-machines.md#the-whole-again), 99% of a grow had landed after 150 s, and the rest after 204. Each machine's bytes sent and received in each second showed two causes.
+
+**A new owner drained its old owners one after another.** It got a partition that two or three workers had shared, and copied one layer at a time. But an old owner whose commits are at all delayed sends only at its own pace,
+which is at most twice its part in a deadline. So each took 75 s or more. The five that were still sending after 150 s had sent almost nothing for the first 90 to 110 s. Then they mostly sent 38 to 45 MiB/s, where that limit is 38 for half a partition.
+Both ends were over half idle. The last of these ranges landed after 181 s.
+
+| option | |
+| --- | --- |
+| The new owner names the pace that it needs in each request | Not built. Each old owner would send twice as fast for half as long, and its events would feel that |
+| Let a late move catch up by more than twice | Not built, for the same reason |
+| **One layer at a time from each old owner** | Chosen. Each needs half the rate, and no message changes |
+
+Our first guess was that the last machines were short of processor time, and yielded. Only one was, to its host or its disk.
+
+**The last 23 s were another move's.** A slow machine was replaced 74 s into the grow. That move had a deadline of its own and kept it, in 130 s, but the benchmark waits until nothing moves.
+We did not hurry such a move, since it would take the processor of a machine that is slow already.
+
 ## A kill soon after a start
     ./tidewater bench failover --slow-s3 --import --workers 1 --peak 1 --partitions 2 --meters 3000 --rate 3000 --worker-heap 512m --warm-up 10s --steady 3s
 

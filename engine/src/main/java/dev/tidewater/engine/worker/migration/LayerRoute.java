@@ -115,6 +115,8 @@ final class LayerRoute {
     }
 
     private Stream<Source> holders() {
-        return sources.usable().filter(source -> !lacking.contains(source) && !isStoreOnly.getAsBoolean());
+        return sources.usable()
+                .filter(source -> source.range().slice().overlaps(layer.slice()))
+                .filter(source -> !lacking.contains(source) && !isStoreOnly.getAsBoolean());
     }
 }

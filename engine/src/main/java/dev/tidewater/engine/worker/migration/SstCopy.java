@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.ObjectStore;
@@ -21,7 +22,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,8 +42,8 @@ final class SstCopy {
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
     private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
 
-    /** Most of the layers that events wait for are small, and take a few round trips each. Other layers come one at a time. */
-    private static final int MAX_AWAITED_LAYERS = 6;
+    /** Most of the layers that events wait for are small, and take a few round trips each. Other layers come one at a time from each old owner. */
+    private static final int MAX_LAYERS_AT_ONCE = 6;
 
     /** A request to the store costs about as much as a chunk's bytes do. */
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
@@ -97,15 +100,8 @@ final class SstCopy {
             backoff.succeeded();
         }
         List.copyOf(current).forEach(copy -> copy.route.takeBackOverdue(isAwaited()));
-        while (isAnyMissing && !stopped && (hasAskedForAll() || isAboutToHaveWorkingSet())) {
-            Optional<SstView> next = missing()
-                    .filter(layer ->
-                            !facilities.shelf().isBeingDeleted(layer.run().name()))
-                    .filter(layer ->
-                            current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
-                    .findFirst()
-                    .filter(layer ->
-                            current.size() < MAX_AWAITED_LAYERS && (hasAskedForAll() || restore.awaits(layer)));
+        while (isAnyMissing && !stopped && current.size() < MAX_LAYERS_AT_ONCE) {
+            Optional<SstView> next = nextLayer();
             if (next.isEmpty()) {
                 return;
             }
@@ -140,9 +136,30 @@ final class SstCopy {
         return backoff.problem().map(why -> "cannot copy a run: " + why);
     }
 
-    /** The next layer then begins, so that the link is not idle while its root is on its way. */
-    private boolean hasAskedForAll() {
-        return current.stream().allMatch(copy -> copy.hasAskedForAll);
+    /** Each old owner sends only at the pace that its own part needs, so all must send at the same time. */
+    private Optional<SstView> nextLayer() {
+        Map<Optional<Address>, SstView> firstOfEachOwner = new LinkedHashMap<>();
+        missing()
+                .filter(layer -> !facilities.shelf().isBeingDeleted(layer.run().name()))
+                .filter(layer ->
+                        current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
+                .forEach(layer -> firstOfEachOwner.putIfAbsent(oldOwnerOf(layer), layer));
+        return firstOfEachOwner.values().stream()
+                .filter(layer ->
+                        hasAskedForAll(oldOwnerOf(layer)) || (isAboutToHaveWorkingSet() && restore.awaits(layer)))
+                .findFirst();
+    }
+
+    /** The earliest, since later ones may have had no time to copy the part. */
+    private Optional<Address> oldOwnerOf(SstView part) {
+        return sources.oldest(source -> source.range().slice().covers(part.slice()))
+                .map(Source::address);
+    }
+
+    /** That owner's next layer then begins, so that the link is not idle while its root is on its way. */
+    private boolean hasAskedForAll(Optional<Address> oldOwner) {
+        return current.stream()
+                .allMatch(copy -> copy.hasAskedForAll || !oldOwnerOf(copy.layer).equals(oldOwner));
     }
 
     private boolean isAwaited() {

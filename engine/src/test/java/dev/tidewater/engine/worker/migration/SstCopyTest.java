@@ -62,6 +62,7 @@ class SstCopyTest implements Tasks, Network {
 
     private final ManualLoop loop = new ManualLoop();
     private final Map<Address, Slice> held = new HashMap<>();
+    private final List<Address> asked = new ArrayList<>();
     private final MemoryDisk sourceDisk = new MemoryDisk();
     private final MemoryDisk disk = new MemoryDisk();
     private final MemoryStore store = new MemoryStore();
@@ -142,6 +143,24 @@ class SstCopyTest implements Tasks, Network {
         assertThat(facilities.tally().twinReads).isZero();
         assertThat(facilities.shelf().files().read(lineage.layers(), QUERY).cells())
                 .isNotEmpty();
+    }
+
+    @Test
+    void allOldOwnersOfAJoinedRangeSendAtTheSameTime() throws IOException {
+        int cut = Keys.HASH_LIMIT / 2;
+        List<Slice> parts = List.of(new Slice(0, cut), new Slice(cut, Keys.HASH_LIMIT));
+        List<SstView> layers = new ArrayList<>();
+        for (Slice part : parts) {
+            for (int layer = 0; layer < 8; layer++) {
+                layers.add(new SstView(runOfKeys("run" + layers.size(), 100), part));
+            }
+        }
+
+        finish(copyOf(layers, parts));
+
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(asked.subList(0, 4)).containsAll(held.keySet());
+        assertThat(asked.reversed().subList(0, 4)).containsAll(held.keySet());
     }
 
     @Test
@@ -276,8 +295,12 @@ class SstCopyTest implements Tasks, Network {
     }
 
     private SstFile runOfManyKeys() throws IOException {
+        return runOfKeys("run", 50_000);
+    }
+
+    private SstFile runOfKeys(String name, int keys) throws IOException {
         ByteWriter groups = new ByteWriter(64);
-        IntStream.range(0, 50_000)
+        IntStream.range(0, keys)
                 .mapToObj(key -> ByteBuffer.allocate(4).putInt(key).array())
                 .sorted(Comparator.<byte[]>comparingInt(Keys::hash).thenComparing(Arrays::compareUnsigned))
                 .forEach(key -> {
@@ -286,9 +309,9 @@ class SstCopyTest implements Tasks, Network {
                     Groups.write(groups, Keys.hash(key), key, cells);
                 });
         SstFile run = new SstFiles(sourceDisk, store, 1024, 0)
-                .fold("run", ColumnFamily.VALUES, Slice.ALL, List.of(groups.toArray()))
+                .fold(name, ColumnFamily.VALUES, Slice.ALL, List.of(groups.toArray()))
                 .orElseThrow();
-        store.upload("run", sourceDisk, run.size());
+        store.upload(name, sourceDisk, run.size());
         return run;
     }
 
@@ -296,8 +319,12 @@ class SstCopyTest implements Tasks, Network {
         return copyOf(layer, Collections.nCopies(earlierEpochs, Slice.ALL));
     }
 
-    /** Each earlier owner has copied only its own slice of the run. */
     private SstCopy copyOf(SstView layer, List<Slice> earlierSlices) {
+        return copyOf(List.of(layer), earlierSlices);
+    }
+
+    /** Each earlier owner has copied only its own slice of the runs. */
+    private SstCopy copyOf(List<SstView> layers, List<Slice> earlierSlices) {
         Range range = Range.whole(0);
         Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0, TopicId.UNKNOWN);
         Ports ports = new Ports(loop, null, this, this, disk, store, new Random(1));
@@ -320,7 +347,7 @@ class SstCopyTest implements Tasks, Network {
         Grant grant = new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false);
         PreviousOwners sources = new PreviousOwners(facilities, grant, () -> {});
         lineage = new RangeManifest(
-                Checkpoint.empty(new Epoch(100), range, 0).withLineage(List.of(layer), List.of()),
+                Checkpoint.empty(new Epoch(100), range, 0).withLineage(layers, List.of()),
                 admission,
                 facilities.shelf());
         RangeCache cache = new RangeCache(facilities.memory(), (_, _, _, _) -> {});
@@ -370,11 +397,14 @@ class SstCopyTest implements Tasks, Network {
     public void send(Address peer, Lane lane, byte[] message) {
         Message.Call call = (Message.Call) Message.FORMAT.decode(message);
         Request.ReadRun read = (Request.ReadRun) call.request();
+        asked.add(peer);
         this.<Response>submit(
                 Kind.UPKEEP,
                 () -> held.get(peer).covers(read.layer().slice())
                         ? new Response.Bytes(
-                                sourceDisk.read("run", read.position(), read.length()), Optional.empty(), isSourceBusy)
+                                sourceDisk.read(read.layer().run().name(), read.position(), read.length()),
+                                Optional.empty(),
+                                isSourceBusy)
                         : new Response.Declined("no copy"),
                 result -> listener.onMessage(
                         Message.FORMAT.encode(new Message.Reply(call.id(), ((Result.Ok<Response>) result).value()))));
