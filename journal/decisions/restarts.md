@@ -33,3 +33,16 @@ and the aim of copying 2% in all is met only by the worker that returns.
 **Workers that stall together also get one plan.** In `simulate --fleet 192`, half the fleet stalls, and a dozen workers are fenced. One worker then talked to 16 others.
 Two spares woke 100 ms before the fenced workers had joined again, so one plan overtook another. A plan that leaves vacancies now waits 0.75 s for more spares.
 Likewise a failover waits up to one heartbeat for workers that are about to be fenced too. That was our first guess at the cause, and it did not mend this.
+
+## A restart after other faults
+[A tenth of the fleet](../runs/the-fleet-on-separate-machines.md#a-tenth-again) copied 12.7 of 194 GB after a whole restart. We had blamed moves that were still landing, but the controller's log shows that they had ended before the kill.
+The restart's one plan gave 29 of 32 partitions back to their owners. It moved 11.8 GiB of the other three, which is all that was copied, to even out a job in which two workers had a third of a share or less.
+
+| cause | now |
+| --- | --- |
+| With no range owned, every move counted as needed, so the plan evened out the job from the store | A range counts as being where its files are. Unevenness waits for a rescue or a rescale, as it does when a worker is replaced |
+| Five of the ten workers that had come back before were also given ranges that they had handed over 13 s before they died. That had stripped the two new owners | What an active worker had handed over goes back to it only if the range has no owner, and its new owner lacks most of the files |
+| Parts of shared files made some of them seem to have three times what they had | Files alone count only if the controller does not know what the worker held |
+
+`ManyReturnsTest` shows the first two: half a partition and a third of one ended away from their owners, and now nothing does.
+The tenth worker to come back was left as a spare. Its ranges may have landed by then, but the workers' logs were not kept.

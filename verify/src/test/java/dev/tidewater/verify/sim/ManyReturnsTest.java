@@ -10,8 +10,10 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Weather;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,57 @@ class ManyReturnsTest extends StagedFleet {
         assertAllAreHome();
     }
 
+    @Test
+    void anOldOwnerThatComesBackInMidMoveDoesNotGetWhatItHadGivenAway() {
+        startWithSharedFiles(1);
+        Map<Range, String> beforeTheGrow = atFirst;
+        growByOne();
+        pass(2);
+        atFirst = owners();
+        Machine source = activeWorkers().stream()
+                .filter(worker -> partitionsMovedSince(beforeTheGrow).containsKey(worker.workerId()))
+                .findFirst()
+                .orElseThrow();
+        source.kill();
+        pass(3);
+        cluster.boot(source);
+        pass(5);
+
+        assertAllAreHome();
+    }
+
+    @Test
+    void aWorkerThatWasStoppedInOrderGetsWhatItHandedOver() {
+        startWithSharedFiles(0);
+        Machine worker = ownersOfParts().getFirst();
+        worker.terminate(Duration.ofSeconds(8), _ -> {});
+        world.timeline().runUntil(() -> !worker.alive(), 30 * SECONDS);
+        pass(2);
+        assertThat(owners()).doesNotContainValue(worker.workerId());
+        cluster.boot(worker);
+        pass(10);
+
+        assertAllAreHome();
+    }
+
+    @Test
+    void aWholeRestartLeavesAnUnevenJobAsItWas() {
+        startWithSharedFiles(0);
+        atFirst.keySet().stream()
+                .filter(range -> range.equals(Range.whole(range.partition())))
+                .sorted()
+                .limit(1)
+                .forEach(range -> order(new Command.Split(Optional.of(range.toString()))));
+        awaitLanding();
+        atFirst = owners();
+        cluster.machines().forEach(Machine::kill);
+        cluster.machines().forEach(cluster::boot);
+        pass(20);
+
+        assertThat(status().plan().reason()).endsWith("workers are here");
+        assertAllAreHome();
+    }
+
     /** The files are written before any partition is cut. */
     private void startWithSharedFiles(int spares) {
         roundNanos = 6 * SECONDS;
@@ -79,15 +132,19 @@ class ManyReturnsTest extends StagedFleet {
         IntStream.range(0, KEYS).forEach(key -> quietKeys.add("k" + key));
         roundNanos = 900 * MILLIS;
         order(new Command.Rescale(WORKERS));
+        awaitLanding();
+        pass(12);
+        IntStream.range(0, 40).forEach(key -> quietKeys.remove("k" + key));
+        pass(2);
+        atFirst = owners();
+    }
+
+    private void awaitLanding() {
         pass(5);
         world.timeline()
                 .runUntil(
                         () -> status().ranges().stream().allMatch(range -> range.phase() == RangeStatus.Phase.SETTLED),
                         300 * SECONDS);
-        pass(12);
-        IntStream.range(0, 40).forEach(key -> quietKeys.remove("k" + key));
-        pass(2);
-        atFirst = owners();
     }
 
     private List<Machine> ownersOfParts() {

@@ -136,7 +136,7 @@ public final class ControlState {
             case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
-                lastRanges.onTermEnded(member(term).id(), tenuresOf(term));
+                lastRanges.onTermEnded(member(term).id(), tenuresOf(term), this::isGivenAway);
                 remove(member(term));
                 tails.onTermEnded(term);
                 outputs.onTermEnded(term);
@@ -467,6 +467,13 @@ public final class ControlState {
     private void startFrom(Checkpoint start) {
         put(new EpochState(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
         nextEpoch = start.epoch().number() + 1;
+    }
+
+    /** A leaving worker may only be restarting, and then it is to get its ranges back. */
+    private boolean isGivenAway(EpochState tenure) {
+        return member(tenure.owner()).role() == Role.ACTIVE
+                && overlapping(tenure.range())
+                        .anyMatch(other -> other.adopted() && other.epoch().compareTo(tenure.epoch()) > 0);
     }
 
     private void move(List<ControlEvent.Move> moves) {

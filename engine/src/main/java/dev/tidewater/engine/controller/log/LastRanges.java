@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Range;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -15,8 +16,12 @@ public final class LastRanges {
     /** Ids may never come back. This is several times the largest fleet. */
     private static final int MAX_WORKERS = 4096;
 
-    /** A range, and the epoch in which the worker held it. */
-    public record Held(Epoch epoch, Range range) {}
+    /**
+     * A range, and the epoch in which the worker held it.
+     *
+     * @param wasHandedOver whether the worker stayed active without it, and had only its frozen copy
+     */
+    public record Held(Epoch epoch, Range range, boolean wasHandedOver) {}
 
     private final SequencedMap<String, List<Held>> byId = new LinkedHashMap<>();
 
@@ -25,9 +30,9 @@ public final class LastRanges {
     }
 
     /** A term that had begun no range has left the disk as it was. */
-    void onTermEnded(String id, Stream<EpochState> tenures) {
+    void onTermEnded(String id, Stream<EpochState> tenures, Predicate<EpochState> isHandedOver) {
         List<Held> ranges = tenures.filter(EpochState::adopted)
-                .map(tenure -> new Held(tenure.epoch(), tenure.range()))
+                .map(tenure -> new Held(tenure.epoch(), tenure.range(), isHandedOver.test(tenure)))
                 .toList();
         if (!ranges.isEmpty()) {
             byId.putLast(id, ranges);

@@ -7,7 +7,8 @@ import java.util.Set;
 
 /**
  * Tells the moves that a change of workers needs from those that only even out the load. The first kind follows what the workers in
- * question hold. The second grows with the fleet, so it has to be paid for.
+ * question hold. The second grows with the fleet, so it has to be paid for. A range with no owner counts as being with
+ * the worker whose disk has it.
  */
 public final class NeededMoves {
     /** A plan may move this many times what it must, since that is how it keeps ranges whole and joins fragments. */
@@ -22,7 +23,9 @@ public final class NeededMoves {
     public NeededMoves(List<Holding> holdings, List<Term> workers) {
         this.holdings = holdings;
         this.workers = workers;
-        this.current = Planner.placements(holdings);
+        Set<Term> all = Set.copyOf(workers);
+        this.current =
+                new Homeward(holdings, workers).sentTo(owner -> owner.equals(DraftAssignment.NOBODY) ? all : Set.of());
         this.size = Weights.ofSize(holdings);
     }
 

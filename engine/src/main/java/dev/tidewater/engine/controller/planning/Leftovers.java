@@ -2,10 +2,10 @@ package dev.tidewater.engine.controller.planning;
 
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LastRanges.Held;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.Holding;
-import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -42,8 +42,8 @@ final class Leftovers {
 
     /**
      * The workers that have most of the bytes of some stretch of a range, and first the one that has the most. Neighbours can each have
-     * a part of the same file. So before them come the workers that held a stretch in their last term, and still have most of its files. Failing
-     * that, the one with fewer other files is likelier to have this part. That is too weak a guess to take a range from a worker on which it has landed.
+     * a part of the same file. So before them come the workers that held a stretch in their last term, and still have most of its files. Of workers
+     * whose last ranges are not known, the one with fewer other files is likelier to have this part. That is too weak a guess to take a range from a worker on which it has landed.
      */
     List<Holding.Copy> copiesOf(EpochState tenure) {
         if (holders.isEmpty()) {
@@ -58,27 +58,38 @@ final class Leftovers {
         }
         Stream<Holding.Copy> byFilesAlone = held.entrySet().stream()
                 .filter(_ -> !roster.canKeepRanges(tenure.owner()) || !roster.hasLanded(tenure))
+                .filter(own -> lastRangesOf(own.getKey()).isEmpty())
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
                 .sorted(Comparator.comparingInt(own -> filesOf(own.getKey()).size()))
                 .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
                 .map(own -> new Holding.Copy(
                         leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()));
-        Stream<Holding.Copy> ofLastOwners = ofLastOwners(tenure.range(), held.keySet())
+        Stream<Holding.Copy> ofLastOwners = ofLastOwners(tenure, held.keySet())
                 .filter(copy -> 2 * bytesOf(within(copy.slice(), held.getOrDefault(copy.holder(), List.of())))
                         > bytesOf(within(copy.slice(), layers)));
         return Stream.concat(ofLastOwners, byFilesAlone).distinct().toList();
     }
 
-    /** The one that held a stretch first comes first, since the others may only just have been given it. */
-    private Stream<Holding.Copy> ofLastOwners(Range range, Set<Term> workers) {
-        Map<Epoch, Holding.Copy> inOrder = new TreeMap<>();
+    /**
+     * The one that held a stretch first comes first, since the others may only just have been given it. But a restart does not undo a
+     * move, so a worker that had handed the stretch over comes last, and only if the range has no owner.
+     */
+    private Stream<Holding.Copy> ofLastOwners(EpochState tenure, Set<Term> workers) {
+        Range range = tenure.range();
+        Map<Held, Holding.Copy> inOrder =
+                new TreeMap<>(Comparator.comparing(Held::wasHandedOver).thenComparing(Held::epoch));
         for (Term worker : workers) {
-            state.lastRanges().of(state.member(worker).id()).stream()
+            lastRangesOf(worker).stream()
                     .filter(held -> held.range().overlaps(range))
+                    .filter(held -> !held.wasHandedOver() || !roster.canKeepRanges(tenure.owner()))
                     .forEach(held -> inOrder.put(
-                            held.epoch(), new Holding.Copy(held.range().slice().intersect(range.slice()), worker)));
+                            held, new Holding.Copy(held.range().slice().intersect(range.slice()), worker)));
         }
         return inOrder.values().stream();
+    }
+
+    private List<Held> lastRangesOf(Term worker) {
+        return state.lastRanges().of(state.member(worker).id());
     }
 
     private List<Integer> filesOf(Term worker) {

@@ -90,7 +90,7 @@ final class Restarts {
             return List.of();
         }
         return here.stream()
-                .sorted(Comparator.comparing(worker -> !held.containsKey(worker)))
+                .sorted(Comparator.comparingLong(worker -> -held.getOrDefault(worker, 0L)))
                 .limit(room)
                 .toList();
     }
