@@ -28,7 +28,14 @@ public record Grant(
         @Field(value = 800, optional = true) long turnInMillis) {
 
     /** One that has no turn to wait for. */
-    public Grant(Epoch epoch, Range range, List<Predecessor> predecessors, long offsetHint, List<Source> sources, List<Successor> successors, boolean closed) {
+    public Grant(
+            Epoch epoch,
+            Range range,
+            List<Predecessor> predecessors,
+            long offsetHint,
+            List<Source> sources,
+            List<Successor> successors,
+            boolean closed) {
         this(epoch, range, predecessors, offsetHint, sources, successors, closed, 0);
     }
 

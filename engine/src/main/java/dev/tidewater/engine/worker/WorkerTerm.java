@@ -191,7 +191,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 link::reportSoon);
         StoreBacklog backlog = new StoreBacklog(facilities, guard::isTroubled);
         this.snapshots = new FlushScheduler(facilities, ranges.values(), backlog);
-        WorkingSetSaver workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
+        WorkingSetSaver workingSets =
+                new WorkingSetSaver(ports.loop(), settings, committer, facilities.pacer(), ranges);
         this.departures = new MigrationSource(facilities, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(facilities, layout);
         this.cuts = new SavepointHandler(workshop, ranges);

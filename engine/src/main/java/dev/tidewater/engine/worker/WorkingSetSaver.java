@@ -11,6 +11,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.migration.MigrationThrottle;
 import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.task.RangeTask;
 import java.time.Duration;
@@ -32,6 +33,9 @@ final class WorkingSetSaver {
     private static final int BYTES_PER_STEP = 128 << 10;
     private static final Duration PAUSE = Duration.ofMillis(10);
 
+    /** A step takes some milliseconds, which at the usual pause is a fifth of the loop. A busy worker must still save in the end. */
+    private static final Duration PAUSE_WHEN_BUSY = Duration.ofMillis(100);
+
     /** The file is worth having only if the entries are this many times as large. */
     private static final int MIN_SAVING = 3;
 
@@ -44,15 +48,18 @@ final class WorkingSetSaver {
     private final Loop loop;
     private final Settings settings;
     private final Committer committer;
+    private final MigrationThrottle pacer;
     private final Map<Epoch, RangeTask> ranges;
     private final Map<Epoch, Last> last = new HashMap<>();
     private final Map<Epoch, Long> dueNanos = new HashMap<>();
     private boolean saving;
 
-    WorkingSetSaver(Loop loop, Settings settings, Committer committer, Map<Epoch, RangeTask> ranges) {
+    WorkingSetSaver(
+            Loop loop, Settings settings, Committer committer, MigrationThrottle pacer, Map<Epoch, RangeTask> ranges) {
         this.loop = loop;
         this.settings = settings;
         this.committer = committer;
+        this.pacer = pacer;
         this.ranges = ranges;
     }
 
@@ -119,7 +126,9 @@ final class WorkingSetSaver {
             ByteWriter section = new ByteWriter(BYTES_PER_STEP);
             keys.forEach(key -> WorkingSetFile.write(section, key));
             sections.add(section.toArray());
-            loop.schedule(PAUSE, () -> copy(range, state, next, sections, bytes + section.size()));
+            loop.schedule(
+                    pacer.hasTimeToSpare() ? PAUSE : PAUSE_WHEN_BUSY,
+                    () -> copy(range, state, next, sections, bytes + section.size()));
         }
     }
 

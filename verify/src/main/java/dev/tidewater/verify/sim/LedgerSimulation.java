@@ -120,11 +120,13 @@ final class LedgerSimulation extends Simulation {
     }
 
     private LedgerSimulation(long seed, Story story) {
-        super(seed, switch (story) {
- case WORKING_SETS -> Scenario::drawWithWorkingSets;
- case TURNS -> Scenario::drawWithTurns;
- default -> Scenario::draw;
-});
+        super(
+                seed,
+                switch (story) {
+                    case WORKING_SETS -> Scenario::drawWithWorkingSets;
+                    case TURNS -> Scenario::drawWithTurns;
+                    default -> Scenario::draw;
+                });
         this.story = story;
         cluster = story == Story.OUTPUT_IDS
                 ? new Cluster(world, scenario, this::jobWithIds)

@@ -1,5 +1,4 @@
 package dev.tidewater.verify.sim;
-import dev.tidewater.verify.sim.world.MoveSituation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
+import dev.tidewater.verify.sim.world.MoveSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.TableSituation;

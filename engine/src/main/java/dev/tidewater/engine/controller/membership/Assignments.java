@@ -302,7 +302,7 @@ public final class Assignments {
                                 epoch, state.findTenure(epoch).flatMap(this::addressOf)))
                         .toList(),
                 tenure.isClosed(),
- roster.turns().millisUntilTurnOf(tenure.range()));
+                roster.turns().millisUntilTurnOf(tenure.range()));
     }
 
     private Optional<Address> addressOf(EpochState tenure) {

@@ -1,6 +1,4 @@
 package dev.tidewater.engine.controller.membership;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlEvent.Move;
@@ -17,6 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has the old owners in a rescale release their ranges a few at a time, by a {@link TurnSchedule}. The plan has made every new epoch
@@ -65,7 +65,10 @@ public final class MoveTurns {
         }
         List<Integer> calledOff = isRoutine(event) ? List.of() : List.copyOf(dueNanosByPartition.keySet());
         if (!calledOff.isEmpty()) {
-            LOG.info("{} partitions change hands before their turns, because of a decision: {}", calledOff.size(), event.getClass().getSimpleName());
+            LOG.info(
+                    "{} partitions change hands before their turns, because of a decision: {}",
+                    calledOff.size(),
+                    event.getClass().getSimpleName());
         }
         calledOff.forEach(dueNanosByPartition::remove);
         return calledOff;
@@ -76,8 +79,8 @@ public final class MoveTurns {
         return event instanceof ControlEvent.Adopted
                 || event instanceof ControlEvent.Closed
                 || event instanceof ControlEvent.OfOutputs
- || event instanceof ControlEvent.ProbesPassed
- || event instanceof ControlEvent.StoreMarked
+                || event instanceof ControlEvent.ProbesPassed
+                || event instanceof ControlEvent.StoreMarked
                 || event instanceof ControlEvent.Retired
                 || event instanceof ControlEvent.Concluded
                 || event instanceof ControlEvent.Admitted
@@ -102,7 +105,8 @@ public final class MoveTurns {
                 itsMoves.forEach(move -> addTransfers(move, canWait, transfers));
             });
             TurnSchedule.delaysOf(transfers, context.settings().briefBytesPerSecond())
-                    .forEach((partition, delay) -> dueNanosByPartition.put(partition, context.nanos() + delay.toNanos()));
+                    .forEach((partition, delay) ->
+                            dueNanosByPartition.put(partition, context.nanos() + delay.toNanos()));
         }
         return calledOff;
     }
@@ -112,7 +116,10 @@ public final class MoveTurns {
                 .filter(tenure -> !tenure.owner().equals(move.owner()))
                 .forEach(tenure -> {
                     long bytes = roster.statusOf(tenure).map(RangeStatus::bytes).orElse(0L);
-                    double width = tenure.range().slice().intersect(move.range().slice()).width();
+                    double width = tenure.range()
+                            .slice()
+                            .intersect(move.range().slice())
+                            .width();
                     long moved = (long) (bytes * width / tenure.range().slice().width());
                     out.add(new Transfer(move.range().partition(), tenure.owner(), move.owner(), moved, canWait));
                 });

@@ -140,8 +140,10 @@ public final class StatusBuilder {
                         state.plan().number(),
                         state.layout().ids().ofStage(stage),
                         IntStream.range(0, partitions)
-                                .boxed().flatMap(index -> state.currentIn(Range.whole(state.layout().partitionOf(stage, index))))
-.flatMap(this::routeTo)
+                                .boxed()
+                                .flatMap(index -> state.currentIn(
+                                        Range.whole(state.layout().partitionOf(stage, index))))
+                                .flatMap(this::routeTo)
                                 .toList()));
         return new Response.Owners(state.layout().instance(), partitioner.name(), partitions, ownersOf(partition), all);
     }
@@ -161,7 +163,8 @@ public final class StatusBuilder {
     private Stream<Grant.Source> routeTo(EpochState tenure) {
         return Stream.of(tenure.owner())
                 .filter(roster::isAlive)
-                .map(owner -> new Grant.Source(tenure.epoch(), tenure.range(), state.member(owner).address()));
+                .map(owner -> new Grant.Source(
+                        tenure.epoch(), tenure.range(), state.member(owner).address()));
     }
 
     public JobStatus status() {

@@ -45,6 +45,35 @@ public final class CellReader {
         return true;
     }
 
+    /**
+     * Moves over the following cells that differ from this one only in the last byte of their names, and have values of the same length.
+     * Returns how many there are. They lie {@link #neighbourBytes} apart, so a caller can visit them with no cursor.
+     */
+    public int passNeighbours() {
+        byte[] bytes = in.array();
+        int first = in.position();
+        if (valueLength < 0
+                || in.remaining() < neighbourBytes()
+                || bytes[first] != nameLength - 1
+                || bytes[first + 1] != 1
+                || bytes[first + 3] != valueLength + 1) {
+            return 0;
+        }
+        int last = lastOfSameShape(bytes, first, first + in.remaining());
+        in.skip(last - first);
+        takeNeighbour(bytes, last);
+        return (last - first) / neighbourBytes() + 1;
+    }
+
+    public int neighbourBytes() {
+        return 4 + valueLength;
+    }
+
+    /** The last byte of the name of a {@linkplain #passNeighbours neighbour}, unsigned. */
+    public static int lastByteOfNeighbour(byte[] cells, int valueStart) {
+        return cells[valueStart - 2] & 0xFF;
+    }
+
     private void takeNeighbour(byte[] bytes, int at) {
         shared = bytes[at];
         name[shared] = bytes[at + 2];

@@ -14,20 +14,53 @@ import java.util.List;
  * @param pages for each page its two bounds, each as what it does not share with the bound before, and then its cells
  */
 public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
+    /** Takes each page as its two bounds and then its cells. It can be used again. */
+    public static final class Builder {
+        private final ByteWriter out;
+        private final ByteWriter lastBound = new ByteWriter(32);
+
+        public Builder(int capacity) {
+            out = new ByteWriter(capacity);
+        }
+
+        public void clear() {
+            out.truncate(0);
+            lastBound.truncate(0);
+        }
+
+        public void addBound(byte[] bytes, int start, int length) {
+            int mismatch = Arrays.mismatch(lastBound.array(), 0, lastBound.size(), bytes, start, start + length);
+            int shared = mismatch < 0 ? length : mismatch;
+            out.writeVarLong(shared).writeVarLong(length - shared).write(bytes, start + shared, length - shared);
+            lastBound.truncate(0);
+            lastBound.write(bytes, start, length);
+        }
+
+        public void addCells(byte[] cells, int length) {
+            out.writeVarLong(length).write(cells, 0, length);
+        }
+
+        public int size() {
+            return out.size();
+        }
+
+        public PackedKey build(byte[] key) {
+            return new PackedKey(key, out.toArray());
+        }
+    }
+
     public static PackedKey of(byte[] key, List<Page> pages) {
         int mostBytes = 0;
         for (Page page : pages) {
             mostBytes += page.from().length + page.until().length + page.cells().length + 2 * Long.BYTES;
         }
-        ByteWriter out = new ByteWriter(mostBytes);
-        byte[] last = CellNames.FIRST;
+        Builder out = new Builder(mostBytes);
         for (Page page : pages) {
-            writeBound(out, last, page.from());
-            writeBound(out, page.from(), page.until());
-            out.writeSized(page.cells());
-            last = page.until();
+            out.addBound(page.from(), 0, page.from().length);
+            out.addBound(page.until(), 0, page.until().length);
+            out.addCells(page.cells(), page.cells().length);
         }
-        return new PackedKey(key, out.toArray());
+        return out.build(key);
     }
 
     /** About what they take in a message. */
@@ -48,12 +81,6 @@ public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
             unpacked.add(new Page(from, last, in.readSized()));
         }
         return unpacked;
-    }
-
-    private static void writeBound(ByteWriter out, byte[] before, byte[] bound) {
-        int mismatch = Arrays.mismatch(before, bound);
-        int shared = mismatch < 0 ? bound.length : mismatch;
-        out.writeVarLong(shared).writeVarLong(bound.length - shared).write(bound, shared, bound.length - shared);
     }
 
     private static byte[] readBound(ByteReader in, byte[] before) {

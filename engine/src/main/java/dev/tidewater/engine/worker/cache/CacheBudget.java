@@ -38,6 +38,7 @@ public final class CacheBudget {
 
     final PageEditor editor = new PageEditor();
     final PageExport export = new PageExport();
+    final FlatBriefs briefs = new FlatBriefs();
 
     /** For {@link BulkLoads}, whose pages lie beside the cache. The last load to start may go beyond it. */
     final long maxBulkBytes;
@@ -67,6 +68,10 @@ public final class CacheBudget {
     /** How full it is, where 1 is the budget. Only writes that await a snapshot keep it above that for long. */
     public double pressure() {
         return (double) usedBytes / budgetBytes;
+    }
+
+    boolean isNearlyFull() {
+        return pressure() > 0.75;
     }
 
     /** Whether writes that await a snapshot are crowding out what is only read. This is known only once the budget is full. */

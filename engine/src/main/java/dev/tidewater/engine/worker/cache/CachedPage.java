@@ -57,6 +57,30 @@ final class CachedPage {
         return CellNames.compare(name, until) < 0 && CellNames.compare(from, name) <= 0;
     }
 
+    boolean endsInAMap() {
+        return CellNames.stateLength(until, until.length) < until.length;
+    }
+
+    /** Whether it is read-ahead that its key has yet to walk through. */
+    boolean liesAhead() {
+        return isOnTheWay && !passed && endsInAMap();
+    }
+
+    /** About what such a page takes in a flat key, with its header and bounds. */
+    static int wayBytes(int cellBytes) {
+        return cellBytes + 48;
+    }
+
+    /** What takes its place when only the part from its cursor on is kept. */
+    CachedPage shortenedTo(Page part, SharedNames names) {
+        CachedPage page = new CachedPage(names.share(part.from()), names.share(part.until()), part.cells(), writtenIn);
+        page.usedLately = false;
+        page.lastCall = lastCall;
+        page.walked = walked;
+        page.isOnTheWay = isOnTheWay;
+        return page;
+    }
+
     /** Brings a part of it into the processor's cache. The result means nothing. */
     int touch(Depth depth) {
         if (depth != Depth.LIKELY_CELLS) {

@@ -1,4 +1,5 @@
 package dev.tidewater.engine.worker.cache;
+import dev.tidewater.engine.storage.cell.Page;
 
 import dev.tidewater.engine.storage.cell.CellNames;
 import java.util.BitSet;
@@ -13,6 +14,14 @@ final class Evictor {
 
     /** In one of so many rounds a key loses even the pages on its way, since it may have stopped for good. */
     private static final int ROUNDS_ON_THE_WAY = 256;
+
+    private static final double SHARE_OF_WHOLE_PAGES_AHEAD = 0.5;
+    private static final double SHARE_OF_ALL_PAGES_AHEAD = 0.7;
+
+    /** A page that is cut short keeps from this much to twice as much, or else all keys would run out together. */
+    private static final int MIN_SHORT_BYTES = 96;
+
+    private static final int MAX_SHORT_BYTES = 256;
 
     private final KeyTable table;
     private final CacheShare share;
@@ -142,7 +151,9 @@ final class Evictor {
     private void sweepFlat(CachedKey key, byte[] flat) {
         int writtenBytes = FlatPages.bytesWrittenAfter(flat, snapshotThrough);
         unflushedBytesPassed += writtenBytes > 0 ? writtenBytes + key.footprint() : 0;
-        if (!FlatPages.hasIdlePage(flat, snapshotThrough)) {
+        int idleBytes = FlatPages.idleBytesAhead(flat, snapshotThrough);
+        if (idleBytes == 0
+                || (idleBytes != FlatPages.UNKNOWN && takeRoomAhead(key, idleBytes, SHARE_OF_WHOLE_PAGES_AHEAD))) {
             FlatPages.clearUsedLately(flat);
             return;
         }
@@ -165,7 +176,19 @@ final class Evictor {
     }
 
     private void sweep(CachedKey key, CachedPage page) {
-        share.account(evicts(key, page) ? -key.remove(page) : 0);
+        if (!evicts(key, page)) {
+            return;
+        }
+        share.account(-key.remove(page));
+        int bytes = shortBytesOf(key);
+        if (page.liesAhead()
+                && !isShort(page)
+                && takeRoomAhead(key, CachedPage.wayBytes(bytes), SHARE_OF_ALL_PAGES_AHEAD)) {
+            Page part = share.memory.export.atCursor(key, page, bytes);
+            if (part.cells().length <= MAX_SHORT_BYTES) {
+                share.account(key.add(page.shortenedTo(part, share.memory.editor.names)));
+            }
+        }
     }
 
     private void leave(CachedKey key) {
@@ -182,16 +205,27 @@ final class Evictor {
 
     /**
      * A key may step through a map only once in many minutes. If pages that are used once pushed out its read-ahead meanwhile, all keys
-     * would miss at their next step, together. So such pages may keep half of the cache, unless their map ends in them.
+     * would miss at their next step, together. So such pages may keep half of the cache, unless their map ends in them. Beyond that they
+     * are cut short, which costs their keys an earlier prefetch and no miss.
      */
     private boolean staysOnTheWay(CachedKey key, CachedPage page) {
-        boolean stays = page.isOnTheWay
-                && !page.passed
-                && CellNames.stateLength(page.until, page.until.length) < page.until.length
-                && (key.hash + rounds) % ROUNDS_ON_THE_WAY != 0
-                && bytesOnTheWay + page.footprint() < share.usedBytes() / 2;
-        bytesOnTheWay += stays ? page.footprint() : 0;
-        return stays;
+        double limit = isShort(page) ? SHARE_OF_ALL_PAGES_AHEAD : SHARE_OF_WHOLE_PAGES_AHEAD;
+        return page.liesAhead() && takeRoomAhead(key, CachedPage.wayBytes(page.cells.length), limit);
+    }
+
+    private boolean takeRoomAhead(CachedKey key, int bytes, double shareOfCache) {
+        boolean hasRoom = (key.hash + rounds) % ROUNDS_ON_THE_WAY != 0
+                && bytesOnTheWay + bytes < shareOfCache * share.usedBytes();
+        bytesOnTheWay += hasRoom ? bytes : 0;
+        return hasRoom;
+    }
+
+    private static boolean isShort(CachedPage page) {
+        return page.cells.length <= MAX_SHORT_BYTES;
+    }
+
+    private static int shortBytesOf(CachedKey key) {
+        return MIN_SHORT_BYTES + key.hash % MIN_SHORT_BYTES;
     }
 
     private boolean evicts(CachedKey key, CachedPage page) {

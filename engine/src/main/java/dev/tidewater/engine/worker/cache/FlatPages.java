@@ -1,4 +1,5 @@
 package dev.tidewater.engine.worker.cache;
+import dev.tidewater.engine.storage.cell.CellReader;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -60,8 +61,67 @@ final class FlatPages {
     private static final int ADJOINS = 8;
 
     private static final int ON_THE_WAY = 16;
+    private static final int ENDS_IN_A_MAP = 32;
 
     private static final int CACHE_LINE_BYTES = 64;
+
+    /** A cursor over the pages where they lie. It starts before the first. */
+    static final class Walk {
+        private final byte[] flat;
+        private final int headersEnd;
+        private int header;
+        int fromStart;
+        int fromLength;
+        int untilStart;
+        int untilLength;
+        int cellsStart;
+        int cellsEnd;
+
+        Walk(byte[] flat) {
+            this.flat = flat;
+            this.headersEnd = headersEnd(flat);
+            this.header = shortAt(flat, HEADERS_START) - HEADER_BYTES;
+            this.cellsEnd = headersEnd;
+        }
+
+        boolean next() {
+            header += HEADER_BYTES;
+            if (header >= headersEnd) {
+                return false;
+            }
+            fromStart = adjoins() ? untilStart : cellsEnd + Short.BYTES;
+            fromLength = adjoins() ? untilLength : shortAt(flat, cellsEnd);
+            untilStart = (adjoins() ? cellsEnd : fromStart + fromLength) + Short.BYTES;
+            untilLength = shortAt(flat, untilStart - Short.BYTES);
+            cellsStart = untilStart + untilLength;
+            cellsEnd = cellsStart + shortAt(flat, header + CELLS_LENGTH);
+            return true;
+        }
+
+        CellReader read(CellReader reader) {
+            return reader.reset(flat, cellsStart, cellsEnd - cellsStart);
+        }
+
+        int cursor() {
+            return shortAt(flat, header + CURSOR);
+        }
+
+        boolean wasVisited() {
+            return (int) INT.get(flat, header + LAST_CALL) != 0;
+        }
+
+        boolean adjoins() {
+            return (flat[header + FLAGS] & ADJOINS) != 0;
+        }
+
+        boolean isPassed() {
+            return (flat[header + FLAGS] & PASSED) != 0;
+        }
+
+        boolean endsInAMap() {
+            return (flat[header + FLAGS] & ENDS_IN_A_MAP) != 0;
+        }
+    }
 
     private FlatPages() {}
 
@@ -179,14 +239,22 @@ final class FlatPages {
         return true;
     }
 
-    /** Whether some page has not been used lately, and has no write after a commit. */
-    static boolean hasIdlePage(byte[] flat, long throughCommit) {
+    /**
+     * The {@linkplain CachedPage#wayBytes size} of the pages that have not been used lately and have no write after a commit, or
+     * {@link #UNKNOWN} unless they all {@linkplain CachedPage#liesAhead lie ahead}.
+     */
+    static int idleBytesAhead(byte[] flat, long throughCommit) {
+        int bytes = 0;
         for (int header = shortAt(flat, HEADERS_START); header < headersEnd(flat); header += HEADER_BYTES) {
-            if ((flat[header + FLAGS] & USED_LATELY) == 0 && writtenIn(flat, header) <= throughCommit) {
-                return true;
+            int flags = flat[header + FLAGS];
+            if ((flags & USED_LATELY) == 0 && writtenIn(flat, header) <= throughCommit) {
+                if ((flags & (ON_THE_WAY | ENDS_IN_A_MAP | PASSED)) != (ON_THE_WAY | ENDS_IN_A_MAP)) {
+                    return UNKNOWN;
+                }
+                bytes += CachedPage.wayBytes(shortAt(flat, header + CELLS_LENGTH));
             }
         }
-        return false;
+        return bytes;
     }
 
     static void clearUsedLately(byte[] flat) {
@@ -283,6 +351,7 @@ final class FlatPages {
                 | (page.walked ? WALKED : 0)
                 | (page.passed ? PASSED : 0)
                 | (page.isOnTheWay ? ON_THE_WAY : 0)
+                | (page.endsInAMap() ? ENDS_IN_A_MAP : 0)
                 | (adjoins ? ADJOINS : 0));
     }
 

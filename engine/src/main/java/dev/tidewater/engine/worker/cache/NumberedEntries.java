@@ -4,17 +4,14 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.storage.cell.CellReader;
-import java.util.AbstractList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Map;
-import java.util.Objects;
-import java.util.RandomAccess;
 
 /**
- * The entries of a map whose keys are {@link Codecs#LONG}, as those of nearly every history are. Reading one costs about as much as the
- * memory that it allocates, so this makes no object but each value.
+ * Fills a list with the entries of a map whose keys are {@link Codecs#LONG}, as those of nearly every history are. Reading one costs about as much as the
+ * memory that it allocates, so no key is boxed.
  */
-final class NumberedEntries<V> extends AbstractList<Map.Entry<Long, V>> implements RandomAccess {
+final class NumberedEntries<V> {
     private static final int GROWTH = 8;
 
     /** Beyond this, unused room matters more than copying does. */
@@ -56,80 +53,49 @@ final class NumberedEntries<V> extends AbstractList<Map.Entry<Long, V>> implemen
 
     private final Codec<V> codec;
     private final int keyStart;
-    private long[] numbers = new long[GROWTH];
-    private Object[] values = new Object[GROWTH];
-    private int size;
+    private final ArrayList<Map.Entry<Long, V>> entries;
+    private int capacity = GROWTH;
 
     /** @param keyStart where the number begins in a cell's name */
-    NumberedEntries(Codec<V> codec, int keyStart) {
+    NumberedEntries(Codec<V> codec, int keyStart, ArrayList<Map.Entry<Long, V>> entries) {
         this.codec = codec;
         this.keyStart = keyStart;
-    }
-
-    @Override
-    public int size() {
-        return size;
-    }
-
-    @Override
-    @SuppressWarnings("unchecked") // Only the codec's values are added.
-    public Map.Entry<Long, V> get(int index) {
-        return new Numbered<>(numbers[Objects.checkIndex(index, size)], (V) values[index]);
-    }
-
-    @Override
-    public Map.Entry<Long, V> set(int index, Map.Entry<Long, V> entry) {
-        Map.Entry<Long, V> old = get(index);
-        numbers[index] = entry.getKey();
-        values[index] = entry.getValue();
-        return old;
-    }
-
-    @Override
-    public void add(int index, Map.Entry<Long, V> entry) {
-        shift(Objects.checkIndex(index, size + 1), 1);
-        set(index, entry);
-    }
-
-    @Override
-    public Map.Entry<Long, V> remove(int index) {
-        Map.Entry<Long, V> old = get(index);
-        shift(index + 1, -1);
-        return old;
+        this.entries = entries;
     }
 
     /** Adds the cells that follow the one on which a reader stands, which must be the last entry. */
     void addFollowing(CellReader cell) {
-        int lastByte = keyStart + Long.BYTES - 1;
-        long number = numbers[size - 1];
         try {
+            int lastByte = keyStart + Long.BYTES - 1;
+            long number = entries.getLast().getKey();
+            addNeighbours(cell, number);
             while (cell.next()) {
                 // To read eight bytes of which one has just been written stalls the processor.
                 number = cell.sharedLength() == lastByte && cell.nameLength() == lastByte + 1
                         ? (number & ~0xFFL) | (cell.name()[lastByte] & 0xFF)
                         : Codecs.LONG.decode(cell.name(), keyStart, cell.nameLength() - keyStart);
-                makeRoom();
-                numbers[size] = number;
-                values[size++] = codec.decode(cell.array(), cell.valueStart(), cell.valueLength());
+                entries.add(new Numbered<>(number, codec.decode(cell.array(), cell.valueStart(), cell.valueLength())));
+                addNeighbours(cell, number);
             }
         } catch (BadRecordException e) {
             throw StateAccess.unsuited(e);
         }
     }
 
-    private void shift(int from, int by) {
-        makeRoom();
-        System.arraycopy(numbers, from, numbers, from + by, size - from);
-        System.arraycopy(values, from, values, from + by, size - from);
-        size += by;
-        modCount++;
-    }
-
-    private void makeRoom() {
-        if (size == numbers.length) {
-            int capacity = size < MAX_SIZE_FOR_FAST_GROWTH ? GROWTH * size : 2 * size;
-            numbers = Arrays.copyOf(numbers, capacity);
-            values = Arrays.copyOf(values, capacity);
+    private void addNeighbours(CellReader cell, long number) {
+        byte[] cells = cell.array();
+        int at = cell.valueStart();
+        int length = cell.valueLength();
+        int stride = cell.neighbourBytes();
+        int count = cell.passNeighbours();
+        while (capacity < entries.size() + count) {
+            capacity *= capacity < MAX_SIZE_FOR_FAST_GROWTH ? GROWTH : 2;
+        }
+        entries.ensureCapacity(capacity);
+        for (int i = 0; i < count; i++) {
+            at += stride;
+            V value = codec.decode(cells, at, length);
+            entries.add(new Numbered<>((number & ~0xFFL) | CellReader.lastByteOfNeighbour(cells, at), value));
         }
     }
 }

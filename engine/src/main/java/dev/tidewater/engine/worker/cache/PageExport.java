@@ -16,10 +16,10 @@ final class PageExport {
     private static final int OVERHEAD_BYTES = 32;
 
     /** A key seldom walks through its maps at more places than this. */
-    private static final int MAX_CURSORS = 6;
+    static final int MAX_CURSORS = 6;
 
     /** About three small cells. */
-    private static final int BRIEF_CURSOR_BYTES = 56;
+    static final int BRIEF_CURSOR_BYTES = 56;
 
     private final CellReader reader = new CellReader();
     private final CellWriter writer = new CellWriter();
@@ -153,14 +153,24 @@ final class PageExport {
 
     /** Unless that is the page's own start, the reader is left on its cell. */
     private byte[] nameAtCursor(CachedPage page) {
-        reader.reset(page.cells);
-        if (!reader.next() || reader.end() > page.cursor) {
-            return page.from;
-        }
-        while (reader.end() <= page.cursor && reader.end() < page.cells.length) {
+        return reader.reset(page.cells).next() && moveToCursor(reader, page.cursor, page.cells.length)
+                ? reader.copyName()
+                : page.from;
+    }
+
+    /** Takes a reader from a page's first cell to the one at a position, or else to its last. Returns whether that is past the first. */
+    static boolean moveToCursor(CellReader reader, int cursor, int cellsEnd) {
+        boolean isPastFirst = reader.end() <= cursor;
+        while (reader.end() <= cursor && reader.end() < cellsEnd) {
             reader.next();
         }
-        return reader.copyName();
+        return isPastFirst;
+    }
+
+    /** About so many bytes of a page, from its cursor on. */
+    Page atCursor(CachedKey key, CachedPage page, int bytes) {
+        byte[] from = nameAtCursor(page);
+        return excerpt(page, from, new PageQuery(key.key, from, CellNames.LAST, bytes), 0);
     }
 
     /** The part of a page from a name on that a query wants, up to the cell that follows it. */

@@ -281,23 +281,32 @@ public final class RangeCache {
             WorkingSetPart part,
             List<PackedKey> out) {
         int slot = position;
-        List<Page> pages = new ArrayList<>();
         for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
             CachedKey key = table.at(slot);
             bytes += VISIT_BYTES;
             int keyBytes = key != null && slice.contains(key.hash) ? bytesByHash.applyAsInt(key.hash) : 0;
-            if (key != null && keyBytes > 0) {
-                pages.clear();
-                if (key.pageCount() > 0) {
-                    memory.export.addWorkingSet(key.forReading(), keyBytes, part, pages);
-                }
-                if (key.packed != null || !pages.isEmpty()) {
-                    out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));
-                    bytes += key.key.length + out.getLast().pages().length;
-                }
+            PackedKey packed = key != null && keyBytes > 0 ? export(key, keyBytes, part) : null;
+            if (packed != null) {
+                out.add(packed);
+                bytes += packed.key().length + packed.pages().length;
             }
         }
         return slot < table.capacity() ? slot : -1;
+    }
+
+    private @Nullable PackedKey export(CachedKey key, int maxBytes, WorkingSetPart part) {
+        if (key.packed != null) {
+            return new PackedKey(key.key, key.packed);
+        }
+        byte[] flat = key.flat();
+        PackedKey brief =
+                flat != null && part == WorkingSetPart.BRIEF ? memory.briefs.of(key.key, flat, maxBytes) : null;
+        if (brief != null || key.pageCount() == 0) {
+            return brief;
+        }
+        List<Page> pages = new ArrayList<>();
+        memory.export.addWorkingSet(key.forReading(), maxBytes, part, pages);
+        return pages.isEmpty() ? null : PackedKey.of(key.key, pages);
     }
 
     public void close() {
@@ -380,7 +389,8 @@ public final class RangeCache {
                 && Arrays.equals(pages.get(row - 1).until(), pages.get(row).from()));
         // It rises at once and falls slowly, since too low a guess costs memory and too high a one only a little time.
         usualLoadBytes = Math.max(usualLoadBytes + (bytes - usualLoadBytes) / 16, bytes / 2 + 1);
-        boolean keep = readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes) || load.mustCache;
+        boolean keep =
+                readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes, memory.isNearlyFull()) || load.mustCache;
         loadedBytes += keep ? bytes : 0;
         List<CachedPage> pieces = new ArrayList<>(2);
         for (Page page : pages.subList(0, row)) {

@@ -21,6 +21,9 @@ final class ReadAhead {
     /** A scan that brings more than this is kept only if its key was scanned lately too. */
     private static final int LARGE_SCAN_BYTES = 8 << 10;
 
+    /** One earlier scan can be chance: among 25,000 keys that are billed at random, it is for one in a hundred. */
+    private static final int SCANS_TO_ENTER_A_FULL_CACHE = 2;
+
     private static final int SLOTS = 256;
 
     /** Where a key's last load ended. */
@@ -28,6 +31,7 @@ final class ReadAhead {
 
     private final Walk[] walks = new Walk[SLOTS];
     private final int[] scannedLately = new int[SLOTS];
+    private final byte[] scans = new byte[SLOTS];
     private long draws;
 
     /** Adds to a query that wants read-ahead. */
@@ -47,12 +51,16 @@ final class ReadAhead {
      * Notes an answer, and returns whether it is worth caching. A whole history that is read once would push out pages that
      * are used all the time, and cutting it into pages would cost as much as reading it.
      */
-    boolean onLoaded(int hash, PageQuery query, Page last, int bytes) {
+    boolean onLoaded(int hash, PageQuery query, Page last, int bytes, boolean isCacheFull) {
         int slot = slotOf(hash);
         boolean cached = true;
         if (query.wantedBytes() > LARGE_SCAN_BYTES && bytes > LARGE_SCAN_BYTES + query.aheadBytes()) {
-            cached = continues(hash, query) ? walks[slot].cached() : scannedLately[slot] == hash + 1;
+            boolean isSameScan = continues(hash, query);
+            int earlierScans = scannedLately[slot] == hash + 1 ? scans[slot] : 0;
+            cached =
+                    isSameScan ? walks[slot].cached() : earlierScans >= (isCacheFull ? SCANS_TO_ENTER_A_FULL_CACHE : 1);
             scannedLately[slot] = hash + 1;
+            scans[slot] = (byte) Math.clamp(earlierScans + (isSameScan ? 0L : 1L), 1, SCANS_TO_ENTER_A_FULL_CACHE);
         }
         walks[slot] = new Walk(hash, Arrays.hashCode(last.until()), query.aheadBytes(), cached);
         return cached;

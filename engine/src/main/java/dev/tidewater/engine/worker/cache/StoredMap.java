@@ -91,14 +91,15 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
     }
 
     private List<Map.Entry<K, V>> readAll(byte[] from, byte[] until) {
-        List<Map.Entry<K, V>> entries = newList();
+        ArrayList<Map.Entry<K, V>> entries = new ArrayList<>();
+        NumberedEntries<V> numbered = numberedInto(entries);
         long bytes = 0;
         for (CellCursor cursor = access.cursor(from, until, false, true); cursor.next(); ) {
             entries.add(entryAt(cursor));
             long copied = cursor.nameLength
                     + cursor.valueLength
                     + StateAccess.OBJECT_BYTES_PER_CELL
-                    + addRestOfPage(cursor, entries);
+                    + addRestOfPage(cursor, entries, numbered);
             access.onCellCopied(copied);
             bytes += copied;
             if (bytes > StateAccess.MAX_READ_BYTES) {
@@ -110,16 +111,16 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
     }
 
     @SuppressWarnings("unchecked") // Then K is Long.
-    private List<Map.Entry<K, V>> newList() {
-        List<?> list =
-                keyCodec.equals(Codecs.LONG) ? new NumberedEntries<>(valueCodec, start.length) : new ArrayList<>();
-        return (List<Map.Entry<K, V>>) list;
+    private @Nullable NumberedEntries<V> numberedInto(ArrayList<?> entries) {
+        return keyCodec.equals(Codecs.LONG)
+                ? new NumberedEntries<>(valueCodec, start.length, (ArrayList<Map.Entry<Long, V>>) entries)
+                : null;
     }
 
     /** Returns how much memory they count for. */
-    private long addRestOfPage(CellCursor cursor, List<?> entries) {
+    private long addRestOfPage(CellCursor cursor, List<?> entries, @Nullable NumberedEntries<V> numbered) {
         CellReader rest = cursor.restOfPage();
-        if (rest == null || !(entries instanceof NumberedEntries<?> numbered)) {
+        if (rest == null || numbered == null) {
             return 0;
         }
         int sizeBefore = entries.size();

@@ -146,6 +146,11 @@ public final class MigrationThrottle {
         leavesAtNanos = Optional.of(loop.nanos() + patience.toNanos());
     }
 
+    /** Whether the loop has lately been idle for at least half of the time. */
+    public boolean hasTimeToSpare() {
+        return rate.hasTimeToSpare();
+    }
+
     /** Whether a move's first seconds leave no time for work that can wait, such as merges. */
     public boolean isPressed() {
         return pace.isInGrace(loop.nanos()) && !rate.hasTimeToSpare();

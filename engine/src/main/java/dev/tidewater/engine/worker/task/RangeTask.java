@@ -1,5 +1,4 @@
 package dev.tidewater.engine.worker.task;
-import java.time.Duration;
 
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -28,6 +27,7 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -18,13 +18,13 @@ class NumberedEntriesTest {
     private static final byte[] START = CellNames.startOf("map");
 
     private final List<Map.Entry<Long, String>> expected = new ArrayList<>();
-    private final NumberedEntries<String> entries = new NumberedEntries<>(Codecs.STRING, START.length);
+    private final ArrayList<Map.Entry<Long, String>> entries = new ArrayList<>();
 
     @BeforeEach
     void readAPage() {
-        LongStream.concat(LongStream.of(Long.MIN_VALUE, 70_000, Long.MAX_VALUE), LongStream.range(-600, 600))
+        LongStream.concat(LongStream.of(Long.MIN_VALUE, 70_000, Long.MAX_VALUE), LongStream.range(-600, 1800))
                 .sorted()
-                .forEach(number -> expected.add(Map.entry(number, "x".repeat(Math.floorMod(number, 200)))));
+                .forEach(number -> expected.add(Map.entry(number, "x".repeat(lengthOf(number)))));
         CellWriter page = new CellWriter();
         for (Map.Entry<Long, String> entry : expected) {
             byte[] name = ByteBuffer.allocate(START.length + Long.BYTES)
@@ -37,7 +37,12 @@ class NumberedEntriesTest {
         CellReader reader = new CellReader().reset(page.toArray());
         reader.next();
         entries.add(expected.getFirst());
-        entries.addFollowing(reader);
+        new NumberedEntries<>(Codecs.STRING, START.length, entries).addFollowing(reader);
+    }
+
+    /** Some lengths change with every entry, and others stay the same for a while. */
+    private static int lengthOf(long number) {
+        return Math.floorMod(number < 600 || number >= 1800 ? number : number / 50 * 25, 200);
     }
 
     @Test

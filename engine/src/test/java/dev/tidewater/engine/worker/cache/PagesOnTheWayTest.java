@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -30,6 +33,7 @@ class PagesOnTheWayTest {
     private final Random random = new Random(1);
     private long commit;
     private int misses;
+    private int keys = KEYS;
 
     @Test
     void pagesThatAreUsedOnceDoNotPushOutTheReadAheadOfKeysThatWalk() {
@@ -40,6 +44,52 @@ class PagesOnTheWayTest {
             assertThat(memory.pressure()).isLessThan(1.01);
             assertThat(missesOfStep(step)).as("misses in step %d", step).isLessThan(KEYS / 4);
         }
+    }
+
+    @Test
+    void readAheadThatIsTooMuchForTheCacheIsCutShortAndNotLost() {
+        keys = 2 * KEYS;
+        missesOfStep(0);
+        for (int step = 1; step < 20; step++) {
+            churn(20 * KEYS);
+            assertThat(memory.pressure()).isLessThan(1.01);
+            assertThat(missesOfStep(step)).as("misses in step %d", step).isLessThan(KEYS / 4);
+        }
+    }
+
+    @Test
+    void aFlatKeysBriefIsWhatItWouldBeIfTheKeyWereOpened() {
+        int compared = 0;
+        for (int step = 0; step < 30; step++) {
+            missesOfStep(step);
+            churn(KEYS / 10);
+            for (int index = 0; index < KEYS; index += 5) {
+                CachedKey key = cache.key(Codecs.STRING.encode("k" + index));
+                access.begin(key, null, false);
+                access.state(new ValueSpec<>(index % 2 == 0 ? "before" : "past", Codecs.LONG))
+                        .set(1L);
+                cache.apply(key, access.writes(), ++commit);
+                memory.sweep();
+                byte[] flat = key.flat();
+                PackedKey brief = flat == null ? null : memory.briefs.of(key.bytes(), flat, 3072);
+                if (brief != null) {
+                    List<Page> expected = new ArrayList<>();
+                    memory.export.addWorkingSet(key.forReading(), 3072, WorkingSetPart.BRIEF, expected);
+                    assertThat(spelt(brief.unpack())).isEqualTo(spelt(expected));
+                    compared++;
+                }
+            }
+        }
+        assertThat(compared).isGreaterThan(5 * KEYS);
+    }
+
+    private static List<String> spelt(List<Page> pages) {
+        HexFormat hex = HexFormat.of();
+        return pages.stream()
+                .map(page -> hex.formatHex(page.from()) + " " + hex.formatHex(page.until()) + " "
+                        + hex.formatHex(page.cells()))
+                .sorted()
+                .toList();
     }
 
     @Test
@@ -56,7 +106,7 @@ class PagesOnTheWayTest {
     /** Each key reads on at two places, and at one of them deletes what it has read. */
     private int missesOfStep(long step) {
         misses = 0;
-        for (int key = 0; key < KEYS; key++) {
+        for (int key = 0; key < keys; key++) {
             call(key, map -> {
                 assertThat(map.entries(3_000 + step, 3_001 + step)).hasSize(1);
                 map.entries(step, step + 1).forEach(entry -> map.remove(entry.getKey()));
@@ -68,7 +118,7 @@ class PagesOnTheWayTest {
     private void churn(int calls) {
         for (int call = 0; call < calls; call++) {
             long at = 100 + random.nextInt(ENTRIES - 500);
-            call(random.nextInt(KEYS), map -> map.put(at, map.getOrDefault(at, "")));
+            call(random.nextInt(keys), map -> map.put(at, map.getOrDefault(at, "")));
         }
     }
 

@@ -1,5 +1,4 @@
 package dev.tidewater.verify.sim.check;
-import dev.tidewater.verify.sim.world.MoveSituation;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.FencingToken;
@@ -23,6 +22,7 @@ import dev.tidewater.verify.sim.jobs.Lookups;
 import dev.tidewater.verify.sim.jobs.Lookups.Answer;
 import dev.tidewater.verify.sim.jobs.Lookups.Request;
 import dev.tidewater.verify.sim.world.Coverage;
+import dev.tidewater.verify.sim.world.MoveSituation;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Violation;
 import java.time.Duration;

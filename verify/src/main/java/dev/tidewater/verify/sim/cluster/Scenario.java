@@ -1,6 +1,4 @@
 package dev.tidewater.verify.sim.cluster;
-import java.util.function.IntSupplier;
-import java.util.stream.Stream;
 
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
@@ -16,6 +14,8 @@ import dev.tidewater.verify.sim.world.Dice;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * What a seed draws before it starts. Each uses only some of the faults, orders and kinds of event, because a run that
@@ -58,7 +58,8 @@ public record Scenario(
         return draw(dice, () -> dice.between(1, 5), 0, List.of());
     }
 
-    private static Scenario draw(Dice dice, IntSupplier partitions, long transferBytesPerSecond, List<Order> sureOrders) {
+    private static Scenario draw(
+            Dice dice, IntSupplier partitions, long transferBytesPerSecond, List<Order> sureOrders) {
         // A forgotten id and a broker's wrong stamps are within the fault model, but not together.
         int oddity = dice.below(10);
         return new Scenario(
@@ -77,7 +78,8 @@ public record Scenario(
                 (int) dice.spread(200, 2000),
                 some(dice, LedgerEvent.Kind.values(), dice.between(3, 40)),
                 dice.uniform(3 * SECONDS, 10 * SECONDS),
-                Stream.concat(some(dice, Order.values(), dice.between(1, 8)).stream(), sureOrders.stream()).toList(),
+                Stream.concat(some(dice, Order.values(), dice.between(1, 8)).stream(), sureOrders.stream())
+                        .toList(),
                 dice.spread(300 * MILLIS, 3 * SECONDS),
                 dice.chance(0.08) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 30)),
                 dice.spread(100 * MILLIS, 1500 * MILLIS),
