@@ -53,6 +53,7 @@ final class WorkingSetSaver {
     private final Map<Epoch, Last> last = new HashMap<>();
     private final Map<Epoch, Long> dueNanos = new HashMap<>();
     private boolean saving;
+    private boolean wasMoving;
 
     WorkingSetSaver(
             Loop loop, Settings settings, Committer committer, MigrationThrottle pacer, Map<Epoch, RangeTask> ranges) {
@@ -65,6 +66,7 @@ final class WorkingSetSaver {
 
     /** @param isMoving whether this worker sends or receives state, and so has no time to spare */
     void tick(boolean isMoving) {
+        wasMoving = isMoving;
         last.keySet().retainAll(ranges.keySet());
         dueNanos.keySet().retainAll(ranges.keySet());
         for (RangeTask range : ranges.values()) {
@@ -127,7 +129,7 @@ final class WorkingSetSaver {
             keys.forEach(key -> WorkingSetFile.write(section, key));
             sections.add(section.toArray());
             loop.schedule(
-                    pacer.hasTimeToSpare() ? PAUSE : PAUSE_WHEN_BUSY,
+                    pacer.hasTimeToSpare() && !wasMoving ? PAUSE : PAUSE_WHEN_BUSY,
                     () -> copy(range, state, next, sections, bytes + section.size()));
         }
     }

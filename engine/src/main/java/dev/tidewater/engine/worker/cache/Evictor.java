@@ -12,7 +12,7 @@ final class Evictor {
     /** A key of this size gives up the pages that it has walked past, rather than take a larger array. */
     private static final int ROOMY_KEY_BYTES = 2048;
 
-    /** In one of so many rounds a key loses even the pages on its way, since it may have stopped for good. */
+    /** A key that has had no event in so many rounds loses even the pages on its way, since it may have stopped for good. */
     private static final int ROUNDS_ON_THE_WAY = 256;
 
     private static final double SHARE_OF_WHOLE_PAGES_AHEAD = 0.5;
@@ -49,6 +49,9 @@ final class Evictor {
 
     private long bytesOnTheWay;
     private int rounds;
+
+    /** {@link #snapshotThrough} as each of the latest rounds ended. */
+    private final long[] snapshotByRound = new long[ROUNDS_ON_THE_WAY];
 
     Evictor(KeyTable table, CacheShare share) {
         this.table = table;
@@ -122,7 +125,7 @@ final class Evictor {
             isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
-                rounds++;
+                snapshotByRound[Math.floorMod(rounds++, ROUNDS_ON_THE_WAY)] = snapshotThrough;
                 bytesOnTheWay = 0;
                 sparedBytes = 0;
                 unflushedBytes = unflushedBytesPassed;
@@ -214,7 +217,9 @@ final class Evictor {
     }
 
     private boolean takeRoomAhead(CachedKey key, int bytes, double shareOfCache) {
-        boolean hasRoom = (key.hash + rounds) % ROUNDS_ON_THE_WAY != 0
+        boolean hasStopped = (key.hash + rounds) % ROUNDS_ON_THE_WAY == 0
+ && key.lastCommit() <= snapshotByRound[Math.floorMod(rounds, ROUNDS_ON_THE_WAY)];
+ boolean hasRoom = !hasStopped
                 && bytesOnTheWay + bytes < shareOfCache * share.usedBytes();
         bytesOnTheWay += hasRoom ? bytes : 0;
         return hasRoom;
