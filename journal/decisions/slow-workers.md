@@ -48,6 +48,17 @@ At 320 workers, one host withheld 45% of a processor, and its worker handled a f
 A link that only loses packets has quick round trips at best. The kernel's count of retransmissions is for a whole network namespace, and four pings a second would need ten seconds for a verdict.
 So after two slow calls, `LossProbe` pings one broker back to back, until 64 in a row are quick. On a lossy link that train stands still nearly all the time. On a sound one it costs 13 pings a second at most.
 
+## A machine that keeps falling silent
+At 320 workers, one was fenced for silence twice, seven minutes apart. Two minutes later a grow gave it a range, which it stalled for up to 4 s.
+
+| option | verdict |
+| --- | --- |
+| probation from the first fence | A worker with 10 GB that paused once would stay idle for two minutes, while others fetched from the store what its disk holds. Not built. |
+| probation from the second | It would have ended at about the time of that grow. A longer one breaks the promise that a job is whole within three minutes. |
+| **the same, and any such spare is chosen last for two hours** | That costs nothing, since it never leaves a job short. A job that needs every worker still uses it. |
+
+Only a process that asks to join again is blamed, so kills and restarts cost what they did.
+
 ## Wrong guesses
 - Harm was first the plain sum of lateness. Steady waits of 600 ms then bought a failover of 3 s within two seconds. Lateness now counts by its square.
 - A worker's wait was its oldest uncommitted event's plus its oldest unpublished commit's. One stall holds up both, so 2.5 s were reported as 5.

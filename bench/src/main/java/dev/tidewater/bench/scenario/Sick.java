@@ -5,6 +5,7 @@ import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.load.SideBroker;
 import dev.tidewater.bench.report.Stretch;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +39,13 @@ final class Sick extends Scenario {
             defaultValue = "320",
             description = "During a trouble whose name ends in -in-billing.")
     int billsPerSecond;
+
+    @Option(
+            names = "--repeat-for",
+            defaultValue = "0s",
+            paramLabel = "TIME",
+            description = "Go through the troubles again until this has passed.")
+    Duration repeatFor;
 
     private final Deque<String> longestAtWork = new ArrayDeque<>();
 
@@ -76,6 +84,13 @@ final class Sick extends Scenario {
             run.awaitWarmSpares();
         }
         run.settleIn();
+        long startNanos = System.nanoTime();
+        do {
+            goThroughTroubles(run);
+        } while (System.nanoTime() - startNanos < repeatFor.toNanos());
+    }
+
+    private void goThroughTroubles(Run run) throws InterruptedException {
         for (String trouble : troubles) {
             run.provideWorkers(options.peak);
             run.awaitHealth();

@@ -231,6 +231,7 @@ final class Leader implements RpcEndpoint.Handler {
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
             case Message.Join _ when !hasJournal() || decisions.isBacklogged() -> {}
             case Message.Join join -> {
+                detector.onJoin(join);
                 closingTerms.onJoin(join);
                 admissions.consider(join).ifPresent(assignments::resend);
             }

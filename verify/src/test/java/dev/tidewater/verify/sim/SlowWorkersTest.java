@@ -169,6 +169,21 @@ class SlowWorkersTest extends StagedFleet {
         assertNobodyWasBlamed();
     }
 
+    @Test
+    void theLastWorkerToRecoverFromCrowdedCoresIsNotASlowMachine() {
+        startUnderLoad(3, 1);
+        List<Runnable> cures = activeWorkers().stream()
+                .map(machine -> SlowMachine.STOLEN_PROCESSOR.afflict(world, machine))
+                .toList();
+        pass(3);
+
+        cures.stream().skip(1).forEach(Runnable::run);
+        pass(2);
+        cures.getFirst().run();
+
+        assertNobodyWasBlamed();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"SLOW_DISK", "LATE_LINK"})
     void whatEveryBusyWorkerSuffersIsNotOneMachinesFaultThoughTheSpareIsWell(SlowMachine trouble) {

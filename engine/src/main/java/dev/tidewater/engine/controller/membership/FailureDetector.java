@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
@@ -68,6 +69,17 @@ public final class FailureDetector {
     /** May fence the term. */
     public void onReport(Member member, Report report) {
         slowWorkers.onReport(member, report);
+    }
+
+    /** A join can be late, so it ends no term by itself. The term must still fall silent. */
+    public void onJoin(Message.Join join) {
+        for (Member member : context.state().members()) {
+            if (member.address().equals(join.info().address())
+                    && member.admission().nonce() != join.nonce()) {
+                roster.of(member.term()).abandoned = true;
+            }
+        }
+        slowWorkers.onJoin(join);
     }
 
     /** One closed connection may be chance. A second, or a refusal to open another, is a process that has gone. */
@@ -163,16 +175,13 @@ public final class FailureDetector {
         } else if (now >= presence.deadlineNanos && presence.disconnects > 0) {
             fence.accept(member, "its connection closed");
         } else if (silence.isGone(member, now) && !context.state().isDismissed(member)) {
-            silence.noteFence(now);
-            fence.accept(member, "it has gone silent, and nobody is at its address");
+            fenceForSilence(member, "it has gone silent, and nobody is at its address");
         } else if (silence.hasBeenSilentTooLong(member, now)) {
-            silence.noteFence(now);
-            fence.accept(member, "it has gone silent");
+            fenceForSilence(member, "it has gone silent");
         } else if (presence.behindSinceNanos < now
                 && silence.hasWaitedOut(member, presence.behindSinceNanos + 4 * presence.timeoutNanos, now)
                 && isWorthFencingAsDeaf(presence, now)) {
-            silence.noteFence(now);
-            fence.accept(member, "it does not hear the controller");
+            fenceForSilence(member, "it does not hear the controller");
         } else if (presence.report().filter(this::isStuck).isEmpty()) {
             presence.wellSinceNanos = Long.MAX_VALUE;
         } else if (presence.wellSinceNanos < now - patienceWithAStall(member, presence) && now >= nextStallFenceNanos) {
@@ -186,6 +195,17 @@ public final class FailureDetector {
             }
             probe(member, presence, now);
         }
+    }
+
+    private void fenceForSilence(Member member, String why) {
+        HeartbeatTracker.Presence presence = roster.of(member.term());
+        if (!presence.abandoned) {
+            silence.noteFence(context.nanos());
+        }
+        if (!presence.abandoned && !presence.starting) {
+            slowWorkers.onFenceForSilence(member, Math.max(silence.quiet(), unanswered));
+        }
+        fence.accept(member, why);
     }
 
     /** A quota or a refusal that holds a worker back would hold back its finisher too, and a failover only adds to the trouble. */

@@ -74,8 +74,18 @@ public final class HeartbeatTracker {
         /** What its events have suffered while it had strikes, in {@linkplain FailoverCost#harmOf failovers}. */
         double harm;
 
+        /** The most of their time in which its peers were denied the processor, since it was last well. */
+        long peersStolenPercent;
+
+        /** Whether this leader admitted it, and it has yet to report. */
+        boolean starting;
+
         boolean onProbation;
+        boolean hasRecord;
         boolean beingReplaced;
+
+        /** Whether its worker has asked for another term since it was last heard. */
+        boolean abandoned;
 
         private long firstHeardNanos = Long.MAX_VALUE;
         private long serial;
@@ -123,6 +133,7 @@ public final class HeartbeatTracker {
     void onAdmitted(Term term, long timeoutMillis) {
         Presence presence = of(term);
         presence.untold = true;
+        presence.starting = true;
         presence.timeoutNanos = timeoutNanosFor(timeoutMillis);
         presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
     }
@@ -157,6 +168,8 @@ public final class HeartbeatTracker {
         presence.reportDeadlineNanos = Long.MAX_VALUE;
         presence.heardNanos = context.nanos();
         presence.disconnects = 0;
+        presence.abandoned = false;
+        presence.starting = false;
         return true;
     }
 
@@ -232,6 +245,11 @@ public final class HeartbeatTracker {
                         .filter(report ->
                                 of(term).fault.isEmpty() && !report.store().wrong())
                         .isPresent();
+    }
+
+    /** Whether its machine has been found slow, or has fallen silent alone, in the last two hours. */
+    public boolean hasRecord(Term term) {
+        return of(term).hasRecord;
     }
 
     /** Whether it is slow, and is to hand its ranges to a spare. It then becomes a spare itself, and does not exit. */

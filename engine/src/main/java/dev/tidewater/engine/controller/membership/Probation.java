@@ -3,11 +3,12 @@ package dev.tidewater.engine.controller.membership;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The workers that are given no ranges because they were slow. It goes by their ids, so a new term or a new process changes nothing. A worker
+ * The workers that are given no ranges because they were slow, or kept falling silent. It goes by their ids, so a new term or a new process changes nothing. A worker
  * is let off once it has been well for a whole period, and the period doubles each time that it comes back. It is longer for a worker
  * with much state, which must not be sent back while it is still on its way out.
  */
@@ -56,6 +57,19 @@ final class Probation {
                         ailment,
                         Math.clamp(periodNanos, firstPeriodNanos, firstPeriodNanos << MAX_DOUBLINGS),
                         nowNanos));
+    }
+
+    /** A worker with a clean record does not serve this time. */
+    void beginIfRelapse(String id, Ailment ailment, FailoverCost cost, boolean hasRoom, long nowNanos) {
+        boolean serves = of(id).isPresent() || (hasRoom && hasRecord(id, nowNanos));
+        begin(id, ailment, cost, nowNanos);
+        Objects.requireNonNull(byId.get(id)).serving = serves;
+    }
+
+    /** Whether it has been blamed in the last two hours. */
+    boolean hasRecord(String id, long nowNanos) {
+        Entry entry = byId.get(id);
+        return entry != null && nowNanos - entry.heardNanos <= FORGOTTEN_AFTER_NANOS;
     }
 
     void end(String id) {

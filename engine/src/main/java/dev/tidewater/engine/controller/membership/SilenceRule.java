@@ -11,8 +11,10 @@ import java.util.function.BooleanSupplier;
  *
  * <pre>
  * nobody is at its address, and half the others stay heard   not at all; after a mass silence, for the failure timeout
+ * its worker has asked for another term                       for the failure timeout, and longer after a takeover
  * its process exists, and the store does not answer           for long, since a new owner could not load its state
  * its process exists, and it has much state                   for as long as its {@link FailoverCost failover} would hold events up
+ * its process exists, and has yet to make its first report    for some seconds, since cold code is slow and it holds nothing up
  * otherwise                                                   for the failure timeout, and longer after a takeover or a mass silence
  * </pre>
  */
@@ -21,6 +23,7 @@ final class SilenceRule {
     private static final int TIMEOUTS_TO_CONFIRM_AN_OUTAGE = 6;
 
     private static final int TIMEOUTS_IN_AN_OUTAGE = 40;
+    private static final int TIMEOUTS_TO_START = 6;
 
     private final LeaderContext context;
     private final HeartbeatTracker roster;
@@ -32,6 +35,7 @@ final class SilenceRule {
     private long deafNanos = Long.MIN_VALUE;
 
     private boolean hearsHalf;
+    private long quiet;
     private long tickedNanos = Long.MIN_VALUE;
 
     /** Since when this leader has run without a pause. Taking over is one, in which heartbeats only queue up. */
@@ -55,6 +59,7 @@ final class SilenceRule {
             awakeNanos = now;
         }
         tickedNanos = now;
+        quiet = alive.size() - lively;
         hearsHalf = 2 * lively >= alive.size();
         if (!hearsHalf && now - awakeNanos > context.failureTimeoutNanos() / 3) {
             deafNanos = now;
@@ -77,7 +82,13 @@ final class SilenceRule {
     /** Whether a deadline has passed, and all that is added to it. */
     boolean hasWaitedOut(Member member, long deadlineNanos, long now) {
         long patienceNanos = roster.knockAt(member) == Knock.ACCEPTED ? patienceWithAPause(member) : 0;
-        return !grace.isUnderWay(now) && now - extraNanos(now) - patienceNanos >= deadlineNanos;
+        long addedNanos = roster.of(member.term()).abandoned ? 0 : extraNanos(now) + patienceNanos;
+        return !grace.isUnderWay(now) && now - addedNanos >= deadlineNanos;
+    }
+
+    /** How many terms had missed two heartbeats at the last tick. */
+    long quiet() {
+        return quiet;
     }
 
     /** Beyond the failure timeout. */
@@ -85,6 +96,9 @@ final class SilenceRule {
         long timeoutNanos = context.failureTimeoutNanos();
         if (!storeAnswers.getAsBoolean()) {
             return timeoutNanos * (roster.isAnyFit() ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE);
+        }
+        if (roster.of(member.term()).starting) {
+            return TIMEOUTS_TO_START * timeoutNanos;
         }
         FailoverCost cost = FailoverCost.of(roster.reportOf(member.term()), context.settings());
         return Math.max(0, cost.stallNanos() - timeoutNanos);

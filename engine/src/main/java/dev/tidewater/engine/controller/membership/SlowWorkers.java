@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -43,7 +44,12 @@ final class SlowWorkers {
     /** A move makes a sound machine look slow, and a failover would throw away what has been copied. */
     private static final int PRICE_IN_A_MOVE = 32;
 
+    private static final int TIMES_THE_PEERS_WORST = 2;
+
     private static final long BETWEEN_LOOKS_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final Ailment FALLS_SILENT =
+            new Ailment(Ailment.Part.NETWORK, "it keeps losing touch with the controller, though its process lives");
 
     private final LeaderContext context;
     private final ControlState state;
@@ -54,6 +60,7 @@ final class SlowWorkers {
     private final PeerComparison comparison;
     private final SlowProcessors processors = new SlowProcessors();
     private final Probation probation;
+    private final LoneSilences silences;
     private final ReplacementBudget budget;
     private long nextLookNanos = Long.MIN_VALUE;
 
@@ -71,6 +78,7 @@ final class SlowWorkers {
         this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true));
         this.comparison = new PeerComparison(brokers);
         this.probation = new Probation(context.failureTimeoutNanos());
+        this.silences = new LoneSilences(context.failureTimeoutNanos());
         this.budget = new ReplacementBudget(2 * context.failureTimeoutNanos());
     }
 
@@ -99,6 +107,18 @@ final class SlowWorkers {
             processors.ailmentOf(member.term()).ifPresent(ailment -> replaceIfItWouldGain(member, ailment));
         }
         presence.onProbation = probation.of(member.id()).isPresent();
+        presence.hasRecord = probation.hasRecord(member.id(), context.nanos());
+    }
+
+    /** @param outOfTouch how many workers, with this one, are silent or deaf and not yet fenced */
+    void onFenceForSilence(Member member, long outOfTouch) {
+        silences.onFence(member.id(), costOf(member), mostTakenOut() - Math.max(1, outOfTouch), context.nanos());
+    }
+
+    void onJoin(Message.Join join) {
+        silences.onJoin(join)
+                .ifPresent(cost ->
+                        probation.beginIfRelapse(join.info().id(), FALLS_SILENT, cost, hasRoom(), context.nanos()));
     }
 
     List<Problem> problems() {
@@ -135,6 +155,12 @@ final class SlowWorkers {
         } else if (presence.strikes == 0) {
             presence.harm = 0;
         }
+        if (checkup.stolenPercent() >= Checkup.SLOW_STOLEN_PERCENT / TIMES_THE_PEERS_WORST) {
+            presence.peersStolenPercent = Math.max(
+                    presence.peersStolenPercent, PeerComparison.median(peersOf(member), Checkup::stolenPercent));
+        } else if (checkup.waitMillis() < lateMillis() && presence.strikes == 0) {
+            presence.peersStolenPercent = 0;
+        }
         if (presence.strikes > 1
                 && !presence.onProbation
                 && !checkup.slowBrokers().isEmpty()) {
@@ -169,12 +195,15 @@ final class SlowWorkers {
     }
 
     private boolean hasRoom() {
+        return Stream.concat(probation.serving(context.nanos()), budget.open())
+                        .distinct()
+                        .count()
+                < mostTakenOut();
+    }
+
+    private long mostTakenOut() {
         long percent = context.settings().slowWorkersPercent();
-        return percent > 0
-                && Stream.concat(probation.serving(context.nanos()), budget.open())
-                                .distinct()
-                                .count()
-                        < Math.max(1, state.members().size() * percent / 100);
+        return percent == 0 ? 0 : Math.max(1, state.members().size() * percent / 100);
     }
 
     private boolean wouldGain(Member member, Checkup checkup, Ailment ailment) {
@@ -184,7 +213,14 @@ final class SlowWorkers {
                         member,
                         checkup.waitMillis()
                                 > context.settings().latencyObjective().toMillis())
-                && isItsOwnTrouble(member, ailment);
+                && isItsOwnTrouble(member, ailment)
+                && !isLastToCatchUp(member, checkup, ailment);
+    }
+
+    /** Where all have crowded cores, any worker is denied the processor for as long as it has a backlog. */
+    private boolean isLastToCatchUp(Member member, Checkup checkup, Ailment ailment) {
+        return ailment.part() == Ailment.Part.PROCESSOR
+                && checkup.stolenPercent() < TIMES_THE_PEERS_WORST * roster.of(member.term()).peersStolenPercent;
     }
 
     private boolean isItsOwnTrouble(Member member, Ailment ailment) {

@@ -62,13 +62,22 @@ final class Candidates {
         return choose(tiers, room);
     }
 
-    /** Some workers, oldest first, cut down to a number or made up to it from other roles, the warm before the cold. */
+    /** Some workers, oldest first, cut down to a number or made up to it from other roles. The warm come before the cold, and machines with a clean record first among each. */
     List<Term> fill(List<Term> workers, int wanted, List<Role> roles) {
         List<List<Term>> tiers = new ArrayList<>(List.of(workers));
         if (workers.size() < wanted) {
-            roles.forEach(role -> tiers.addAll(List.of(idle(role, Readiness.WARM), idle(role, Readiness.WARMING))));
+            for (Role role : roles) {
+                tiers.addAll(cleanFirst(idle(role, Readiness.WARM)));
+                tiers.addAll(cleanFirst(idle(role, Readiness.WARMING)));
+            }
         }
         return choose(tiers, wanted);
+    }
+
+    private List<List<Term>> cleanFirst(List<Term> workers) {
+        return List.of(
+                workers.stream().filter(worker -> !roster.hasRecord(worker)).toList(),
+                workers.stream().filter(roster::hasRecord).toList());
     }
 
     /** See {@link Locations#choose}. */
@@ -89,6 +98,7 @@ final class Candidates {
                 .map(Member::term)
                 .filter(term -> roster.isResponsive(term) && roster.stanceOf(term) == stance)
                 .filter(term -> !roster.hasWrongStore(term) && (!canChoose || roster.isFit(term)))
+                .sorted(Comparator.comparing(roster::hasRecord))
                 .toList();
     }
 

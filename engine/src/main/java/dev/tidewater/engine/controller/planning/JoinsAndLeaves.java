@@ -38,6 +38,8 @@ final class JoinsAndLeaves {
     private final Debouncer<Term> stops;
     private final Debouncer<Term> joins;
     private final Debouncer<Term> hurriedJoins;
+    private final PlanSpacing failovers;
+    private final PlanSpacing returns;
     private final Map<Term, Long> toldToQuitNanos = new HashMap<>();
     private final long inheritedPlan;
     private boolean mayHaveInheritedAnIdleWorker = true;
@@ -63,12 +65,14 @@ final class JoinsAndLeaves {
         Duration unit = context.settings().failureTimeout();
         this.stops = new Debouncer<>(unit, unit.multipliedBy(7));
         this.hurriedJoins = new Debouncer<>(unit.dividedBy(2), unit.multipliedBy(2));
+        this.failovers = new PlanSpacing(unit.toNanos() / 3);
+        this.returns = new PlanSpacing(unit.toNanos());
         this.joins = new Debouncer<>(unit.multipliedBy(2), unit.multipliedBy(20));
     }
 
     void tick() {
         // First, or a plan that fills a vacancy would give such a worker whatever evens out the load.
-        if (!candidates.hasOrphans()) {
+        if (!candidates.hasOrphans() && returns.isDue(context.nanos())) {
             takeBack(restarts.returned());
         }
         Set<Term> stopping = candidates.stopping();
@@ -96,7 +100,7 @@ final class JoinsAndLeaves {
             }
         } else if (staying.size() > room()) {
             plans.enactWhenIntroduced(this::surplus);
-        } else if (vacancies && !sharedFailover.isUnderWay(staying)) {
+        } else if (vacancies && !sharedFailover.isUnderWay(staying) && returns.isDue(context.nanos())) {
             fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
         }
         if (mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
@@ -107,6 +111,7 @@ final class JoinsAndLeaves {
 
     private void takeBack(List<Term> returned) {
         if (!returned.isEmpty()) {
+            returns.onPlan(context.nanos());
             List<Term> workers = proposer.workersWith(returned, room());
             plans.enact(
                     proposer.bringIn(subjectFor(returned) + " back with state", wantedWith(workers), workers), true);
@@ -137,7 +142,7 @@ final class JoinsAndLeaves {
             if (!workers.isEmpty()) {
                 plans.enact(joined(workers), true);
             }
-        } else if (restarts.areMoreFailing(staying)) {
+        } else if (restarts.areMoreFailing(staying) || !failovers.isDue(context.nanos())) {
             // One plan will take all their ranges.
             return;
         } else if (staying.stream().allMatch(candidates::isOutdated)) {
@@ -146,6 +151,7 @@ final class JoinsAndLeaves {
             List<Term> workers = candidates.fill(staying, count, List.of(Role.SPARE, Role.LEAVING));
             plans.enact(proposer.failover(workers, workers).wanting(wantedWith(workers)), true);
         } else {
+            failovers.onPlan(context.nanos());
             // An outdated worker is given none of the lost ranges, so it cannot share them.
             boolean isShared =
                     staying.stream().noneMatch(candidates::isOutdated) && sharedFailover.beginIfWorthIt(staying);

@@ -57,7 +57,7 @@ final class Restarts {
     }
 
     /**
-     * Whether a failover to these active workers would be in vain, because they are about to be fenced too. That is so if workers are
+     * Whether a failover to these active workers would be in vain, because they are about to be fenced too. That is so if none has reported to this leader, or if workers are
      * restarting and none of these is heard. And workers that fall silent together are fenced up to a heartbeat apart, so it waits that long.
      */
     boolean areMoreFailing(List<Term> active) {
@@ -68,6 +68,7 @@ final class Restarts {
         }
         long leftNanos = heldUntilNanos - context.nanos();
         return active.stream().anyMatch(worker -> roster.isAboutToBeSilent(worker, leftNanos))
+                || active.stream().allMatch(worker -> roster.reportOf(worker).isEmpty())
                 || (!admissions.waitingIds().isEmpty() && active.stream().noneMatch(roster::isResponsive));
     }
 
