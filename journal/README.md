@@ -87,6 +87,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [A weak old owner](decisions/weak-old-owners.md)
 - [What a miss costs the events around it](decisions/around-a-miss.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
+- [Moves in turns](decisions/moves-in-turns.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md), and [its cost at a steady rate](decisions/cost-at-a-steady-rate.md)
 
 ## Operating

@@ -298,7 +298,8 @@ final class LedgerSimulation extends Simulation {
         readers.start();
         nemesis.start();
         twins.start();
-        health.start(scenario.faults().isEmpty());
+        // A copy that is held to less than the job writes does stall ranges, until their inherited spans have come.
+        health.start(scenario.faults().isEmpty() && scenario.settings().transferBytesPerSecond() == 0);
         timeline().runFor(nanos);
     }
 

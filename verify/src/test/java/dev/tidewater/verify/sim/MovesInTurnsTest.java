@@ -1,4 +1,5 @@
 package dev.tidewater.verify.sim;
+import dev.tidewater.engine.protocol.Settings;
 
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,7 +24,7 @@ class MovesInTurnsTest extends StagedFleet {
     private final Set<Epoch> handedOver = new HashSet<>();
 
     MovesInTurnsTest() {
-        super(8, Sizes.transferring(100));
+        super(8, Sizes.transferring(100, 64, Settings.DEFAULTS));
     }
 
     @BeforeEach

@@ -97,8 +97,7 @@ public final class MoveTurns {
         List<Integer> calledOff =
                 moves.keySet().stream().filter(dueNanosByPartition::containsKey).toList();
         calledOff.forEach(dueNanosByPartition::remove);
-        if (planned.plan().wantedWorkers() != state.plan().wantedWorkers()
-                && state.layout().has(Feature.MOVES_IN_TURNS)) {
+        if (planned.plan().wantedWorkers() != state.plan().wantedWorkers() && canGain()) {
             List<Transfer> transfers = new ArrayList<>();
             moves.forEach((partition, itsMoves) -> {
                 boolean canWait = state.currentIn(Range.whole(partition)).allMatch(this::isAtEase);
@@ -109,6 +108,13 @@ public final class MoveTurns {
                             dueNanosByPartition.put(partition, context.nanos() + delay.toNanos()));
         }
         return calledOff;
+    }
+
+    /** Not if an operator has made the copy so slow that hardly one piece of briefs would come in a turn. */
+    private boolean canGain() {
+        return state.layout().has(Feature.MOVES_IN_TURNS)
+                && context.settings().briefBytesPerSecond()
+                        >= context.settings().transferChunkBytes();
     }
 
     private void addTransfers(Move move, boolean canWait, List<Transfer> out) {

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.cache;
-import dev.tidewater.engine.storage.cell.Page;
 
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.Page;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -218,9 +218,8 @@ final class Evictor {
 
     private boolean takeRoomAhead(CachedKey key, int bytes, double shareOfCache) {
         boolean hasStopped = (key.hash + rounds) % ROUNDS_ON_THE_WAY == 0
- && key.lastCommit() <= snapshotByRound[Math.floorMod(rounds, ROUNDS_ON_THE_WAY)];
- boolean hasRoom = !hasStopped
-                && bytesOnTheWay + bytes < shareOfCache * share.usedBytes();
+                && key.lastCommit() <= snapshotByRound[Math.floorMod(rounds, ROUNDS_ON_THE_WAY)];
+        boolean hasRoom = !hasStopped && bytesOnTheWay + bytes < shareOfCache * share.usedBytes();
         bytesOnTheWay += hasRoom ? bytes : 0;
         return hasRoom;
     }

@@ -1,6 +1,6 @@
 package dev.tidewater.engine.worker.cache;
-import dev.tidewater.engine.storage.cell.CellReader;
 
+import dev.tidewater.engine.storage.cell.CellReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
