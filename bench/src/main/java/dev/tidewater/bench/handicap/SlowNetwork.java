@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,13 @@ final class SlowNetwork implements InvocationHandler {
 
     private final Object network;
     private final NetworkHandicap handicap;
+    private final @Nullable Object address;
 
-    private SlowNetwork(Object network, NetworkHandicap handicap) {
+    /** Messages that the worker has sent to itself, and not yet read. They cross no network, so they cost nothing. */
+    private final Set<Object> toItself = ConcurrentHashMap.newKeySet();
+
+    private SlowNetwork(Object network, Method getAddress, NetworkHandicap handicap) {
+        this.address = call(network, getAddress);
         this.network = network;
         this.handicap = handicap;
     }
@@ -27,13 +33,21 @@ final class SlowNetwork implements InvocationHandler {
         if (Proxy.isProxyClass(network.getClass())) {
             return network;
         }
-        return proxy(port, new SlowNetwork(network, handicap));
+        try {
+            return proxy(port, new SlowNetwork(network, port.getMethod("address"), handicap));
+        } catch (NoSuchMethodException e) {
+            throw new IllegalStateException("the engine's network has no address", e);
+        }
     }
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) {
         switch (method.getName()) {
             case "send" -> {
+                if (arguments[0].equals(address)) {
+                    toItself.add(arguments[2]);
+                    return call(network, method, arguments);
+                }
                 Wire wire = WIRES.computeIfAbsent(arguments[1].toString(), this::outgoing);
                 wire.carry(((byte[]) arguments[2]).length, () -> call(network, method, arguments));
                 return null;
@@ -57,7 +71,7 @@ final class SlowNetwork implements InvocationHandler {
     private Object charging(Object listener, Class<?> type) {
         Wire incoming = WIRES.computeIfAbsent("in", name -> Wire.start(name, 0, handicap.cpuNanosPerByte(), 0));
         return proxy(type, (_, method, arguments) -> {
-            if (method.getName().equals("onMessage")) {
+            if (method.getName().equals("onMessage") && !toItself.remove(arguments[0])) {
                 incoming.carry(((byte[]) arguments[0]).length, () -> {});
             }
             return call(listener, method, arguments);
