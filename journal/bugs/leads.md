@@ -20,6 +20,3 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Not tried by those testers**
 - Protobuf, generated Avro classes, SASL, several S3 endpoints and sharded imports.
 - `retry-record`, `resume-output`, `accept-loss` and `accept-store`.
-
-**Seen while a test was written**
-- A rescue still waits until no state is moving anywhere in the job, also for a hot key on a worker that has no part in that move.

@@ -35,9 +35,18 @@ for which they have had no backlog allows (`Room`). We did not measure these by 
 **The price.** A real overload of a whole partition now waits for its evidence. A worker with 6 GB and three times its share is relieved after 40 s, not 4. The rate of 50 MB/s is what
 those machines reached (5.6 GiB in 115 s), and is not measured as a job runs. One full core behind a slow link reached 7 MB/s, so there a rescue still comes too early.
 
+**Beside a move.** A rescue used to wait until nothing moved anywhere. The whole fleet replaced 14 slow machines in a quarter of an hour, at two minutes each, so it might have waited for ever.
+It now leaves out the workers that have sent or received state in the last ten seconds, as givers and as takers. It still waits while half of the workers have, since then the mean says nothing.
+In `PassingBacklogTest`, a hot key beside a move that does not end has its own range within 12 s, and bursts beside that move still move nothing.
+
+**A hot spot keeps its evidence.** On five real workers, two had 28% of the keys each for six minutes, and no plan came. A move lasted for most of that time. After it, a plan that was not yet worth its bytes
+counted as one that had failed, so its evidence was dropped and the next try was four minutes away. It is now tried every ten seconds as its evidence grows. By calculation, 5 GB are then shed after 200 s instead of 300.
+
 ## Workers that join or leave
 Here calling moves off does work (`NeededMoves`). The usual plan is kept if it moves at most a tenth more than its moves from leavers and to newcomers, or a second's worth more.
 So an even job keeps the planner's joining of fragments, and a small one is evened out for free. Otherwise only those moves are made, and any unevenness waits for a rescue's evidence.
+That still trusted a passing load. One slow worker of five was replaced while a history was being sent to its partitions, so the plan shared those among three workers, and gave the spare others.
+It moved 30% of the keys, and left the two workers above with 28% each. **Spares now replace leavers one for one** when there are as many of each, and no load is looked at.
 A rescale changes everybody's share, so it still evens out the load of the last two minutes.
 
 ## Workers that come back

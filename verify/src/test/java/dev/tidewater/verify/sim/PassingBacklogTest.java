@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,54 @@ class PassingBacklogTest extends StagedFleet {
     }
 
     @Test
+    void aMoveBetweenOtherWorkersDoesNotHoldUpAHotKey() {
+        beginAMoveThatLasts();
+
+        aHotKeyStillGetsItsOwnRangeWithinSeconds();
+    }
+
+    @Test
+    void burstsBesideAMoveStillMoveNothing() {
+        beginAMoveThatLasts();
+
+        burstsThatBeginSecondsApartMoveNothing();
+    }
+
+    @Test
+    void aRescueBesideAMoveNeitherTakesFromItsNewOwnerNorGivesToIt() {
+        Range moving = beginAMoveThatLasts();
+        String newOwner = atFirst.get(moving);
+        eventsPerRound.put(moving.partition(), 5);
+        pass(45);
+        assertThat(status().plan().number()).isEqualTo(firstPlan);
+        eventsPerRound.put(moving.partition(), 0);
+        pass(60);
+
+        anOverloadThatLastsIsTakenFromItsWorkerAlone();
+
+        assertThat(owners().values()).containsOnlyOnce(newOwner);
+    }
+
+    /** The spare replaces a worker, and copies so slowly that it takes many minutes. */
+    private Range beginAMoveThatLasts() {
+        Range moving = Range.whole(scenario.partitionOf(HOT_KEY) == 7 ? 6 : 7);
+        Machine spare = cluster.workers().stream()
+                .filter(worker -> !atFirst.containsValue(worker.workerId()))
+                .findFirst()
+                .orElseThrow();
+        spare.kill();
+        cluster.configureWorkers(Sizes.transferring(5));
+        cluster.boot(spare);
+        pass(5);
+        order(new Command.Drain(atFirst.getOrDefault(moving, "")));
+        pass(12);
+        assertThat(status().plan().finished()).isFalse();
+        atFirst = owners();
+        firstPlan = status().plan().number();
+        return moving;
+    }
+
+    @Test
     void aHotKeyStillGetsItsOwnRangeWithinSeconds() {
         eventNanos = 0;
         roundNanos = 100 * MILLIS;
@@ -97,6 +146,21 @@ class PassingBacklogTest extends StagedFleet {
                 .singleElement()
                 .matches(range -> range.slice().width() == 1);
         calm.run();
+        assertEveryEventIsAnswered();
+    }
+
+    @Test
+    void aSpareGetsExactlyTheRangesOfTheWorkerThatItReplacesThoughThoseHaveMostOfTheLoad() {
+        eventNanos = 0;
+        eventsPerRound.put(7, 40);
+        pass(30);
+        String leaver = atFirst.getOrDefault(Range.whole(7), "");
+        order(new Command.Drain(leaver));
+        pass(5);
+
+        assertThat(partitionsMovedSince(atFirst)).containsOnlyKeys(leaver);
+        assertThat(owners()).containsOnlyKeys(atFirst.keySet());
+        assertThat(owners().values()).doesNotHaveDuplicates();
         assertEveryEventIsAnswered();
     }
 

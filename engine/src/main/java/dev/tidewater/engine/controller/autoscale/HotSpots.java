@@ -24,12 +24,18 @@ public final class HotSpots {
     /** No event waits for a worker that is only hot, so a move from it must be this many times shorter than the heat has lasted. */
     private static final int PATIENCE = 4;
 
+    private static final int TRIES_PER_WINDOW = 6;
+
+    private record Before(Map<Term, Long> hotSinceNanos, int waitWindows, double shareAtLastSpread) {}
+
     private final long windowNanos;
     private final Map<Term, Duration> evidence = new TreeMap<>();
     private final Map<Term, Long> hotSinceNanos = new HashMap<>();
     private long lastHotNanos;
     private int waitWindows = 1;
     private double shareAtLastSpread = Double.POSITIVE_INFINITY;
+    private Before beforeLastDue = new Before(Map.of(), waitWindows, shareAtLastSpread);
+    private long postponedUntilNanos = Long.MIN_VALUE;
 
     public HotSpots(Duration window) {
         this.windowNanos = window.toNanos();
@@ -62,15 +68,24 @@ public final class HotSpots {
         boolean gained = share < WORTHWHILE_GAIN * shareAtLastSpread;
         boolean worse = WORTHWHILE_GAIN * share > HOT_SHARE * shareAtLastSpread;
         int windows = gained || worse ? 1 : Math.min(4 * waitWindows, LONGEST_WAIT_WINDOWS);
-        if (longestNanos < windows * windowNanos) {
+        if (longestNanos < windows * windowNanos || nowNanos < postponedUntilNanos) {
             return false;
         }
+        beforeLastDue = new Before(Map.copyOf(hotSinceNanos), waitWindows, shareAtLastSpread);
         waitWindows = windows;
         shareAtLastSpread = share;
         evidence.clear();
         hotSinceNanos.forEach((worker, since) -> evidence.put(worker, Duration.ofNanos((nowNanos - since) / PATIENCE)));
         hotSinceNanos.clear();
         return true;
+    }
+
+    /** Says that the plan that was just due is not yet worth its bytes, so that its evidence goes on growing. */
+    public void postpone(long nowNanos) {
+        hotSinceNanos.putAll(beforeLastDue.hotSinceNanos());
+        waitWindows = beforeLastDue.waitWindows();
+        shareAtLastSpread = beforeLastDue.shareAtLastSpread();
+        postponedUntilNanos = nowNanos + windowNanos / TRIES_PER_WINDOW;
     }
 
     /** The workers that were hot when a plan was last due, each with how long a move from it may take. */

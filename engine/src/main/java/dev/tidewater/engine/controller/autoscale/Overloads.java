@@ -52,6 +52,8 @@ public final class Overloads {
     private final Room room = new Room();
     private final Map<Term, Duration> overloaded = new TreeMap<>();
     private final Set<Term> withBacklog = new HashSet<>();
+    private final Map<Term, Long> lastMovingNanos = new HashMap<>();
+    private Set<Term> lastRescued = Set.of();
     private long waitNanos;
     private long nextRescueNanos;
     private long troubledNanos;
@@ -82,6 +84,17 @@ public final class Overloads {
         room.observe(nowNanos, withRoom);
     }
 
+    /** @param moving the workers that are sending or receiving state */
+    public void observeMoves(long nowNanos, List<Term> moving) {
+        moving.forEach(worker -> lastMovingNanos.put(worker, nowNanos));
+        lastMovingNanos.values().removeIf(nanos -> nowNanos - nanos >= FIRST_WAIT_NANOS);
+    }
+
+    /** Whether a worker's figures show a move of its own, so that a rescue must neither take from it nor give to it. */
+    public boolean showsAMove(Term worker) {
+        return lastMovingNanos.containsKey(worker);
+    }
+
     public Room room() {
         return room;
     }
@@ -93,6 +106,12 @@ public final class Overloads {
     /** For how long each of those has been behind without getting faster. It is zero for one whose backlog is shrinking. */
     public Map<Term, Duration> evidence() {
         return new TreeMap<>(overloaded);
+    }
+
+    public Map<Term, Duration> evidenceOutsideMoves() {
+        Map<Term, Duration> evidence = evidence();
+        evidence.keySet().removeIf(this::showsAMove);
+        return evidence;
     }
 
     /** The workers that have no time for more, even if they are catching up. */
@@ -109,14 +128,15 @@ public final class Overloads {
     /**
      * Whether to plan now.
      *
-     * @param loads of every active worker
+     * @param isSettled whether most workers have no part in a move
+     * @param loads of every worker that the plan could take from or give to
      * @param byOneKey whether a hot key is the cause, so that cutting it out helps even if no worker has room
      */
     public boolean isRescueDue(long nowNanos, boolean isSettled, Map<Term, Long> loads, boolean byOneKey) {
         if (!isSettled) {
             measuredFromNanos = nowNanos + FIRST_WAIT_NANOS;
         }
-        if (!isSettled || !overloaded.isEmpty()) {
+        if (!isSettled || !overloaded.isEmpty() || lastRescued.stream().anyMatch(this::showsAMove)) {
             troubledNanos = nowNanos;
         } else if (nowNanos - troubledNanos >= CALM_NANOS) {
             waitNanos = 0;
@@ -131,6 +151,7 @@ public final class Overloads {
         }
         waitNanos = Math.clamp(4 * waitNanos, FIRST_WAIT_NANOS, LONGEST_WAIT_NANOS);
         nextRescueNanos = nowNanos + waitNanos;
+        lastRescued = Set.copyOf(workers());
         return true;
     }
 

@@ -1,8 +1,9 @@
 package dev.tidewater.engine.controller.placement;
 
 import dev.tidewater.engine.keyspace.Term;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -29,11 +30,44 @@ public final class NeededMoves {
         this.size = Weights.ofSize(holdings);
     }
 
+    /**
+     * Gives each leaver's ranges to one newcomer, if there are as many of each. The job is then as even as it was, whatever its load has
+     * been lately. A newcomer that has some state is left to the planner, which knows where that is.
+     */
+    public Optional<List<Placement>> oneForOne() {
+        Set<Term> staying = Set.copyOf(workers);
+        List<Term> leavers = current.stream()
+                .map(Placement::owner)
+                .filter(owner -> !staying.contains(owner))
+                .distinct()
+                .toList();
+        List<Term> heirs = List.copyOf(newcomers());
+        if (leavers.isEmpty()
+                || leavers.size() != heirs.size()
+                || holdings.stream().anyMatch(holding -> holding.owner().isEmpty())
+                || holdings.stream()
+                        .flatMap(holding -> holding.copies().stream())
+                        .anyMatch(copy -> heirs.contains(copy.holder()))) {
+            return Optional.empty();
+        }
+        List<Placement> layout = current.stream()
+                .map(placement -> staying.contains(placement.owner())
+                        ? placement
+                        : new Placement(placement.range(), heirs.get(leavers.indexOf(placement.owner()))))
+                .toList();
+        return Optional.of(Planner.withFewestChanges(holdings, workers.size(), layout));
+    }
+
+    private Set<Term> newcomers() {
+        Set<Term> newcomers = new LinkedHashSet<>(workers);
+        current.forEach(placement -> newcomers.remove(placement.owner()));
+        return newcomers;
+    }
+
     /** The plan if the budget pays for it, and else only its moves from workers that are leaving and to workers that have nothing. */
     public List<Placement> within(long budgetBytes, List<Placement> plan) {
         Set<Term> staying = Set.copyOf(workers);
-        Set<Term> newcomers = new HashSet<>(workers);
-        current.forEach(placement -> newcomers.remove(placement.owner()));
+        Set<Term> newcomers = newcomers();
         List<Placement> needed = Transfer.between(current, plan).stream()
                 .map(move -> new Placement(
                         move.range(),

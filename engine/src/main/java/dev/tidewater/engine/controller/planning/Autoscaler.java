@@ -109,14 +109,17 @@ final class Autoscaler {
     private void spreadIfDue() {
         Map<Term, Long> rates = loads.of(candidates.active());
         rates.keySet().removeIf(this::waitsForKafka);
-        boolean isSettled = loads.isSettled();
         Overloads overloads = loads.overloads();
-        if (overloads.isRescueDue(context.nanos(), isSettled, rates, loads.isAnyOverloadedByOneKey())) {
-            if (!relieve(overloads.evidence())) {
+        rates.keySet().removeIf(overloads::showsAMove);
+        boolean areMostSettled = loads.areMostSettled(candidates.active());
+        if (overloads.isRescueDue(context.nanos(), areMostSettled, rates, loads.isAnyOverloadedByOneKey())) {
+            if (!relieve(overloads.evidenceOutsideMoves())) {
                 overloads.postponeRescue(context.nanos());
             }
-        } else if (isSettled && overloads.isThereRoom(rates) && hotSpots.isDue(context.nanos(), rates)) {
-            relieve(hotSpots.evidence());
+        } else if (areMostSettled && overloads.isThereRoom(rates) && hotSpots.isDue(context.nanos(), rates)) {
+            if (!relieve(hotSpots.evidence())) {
+                hotSpots.postpone(context.nanos());
+            }
         }
     }
 
@@ -132,6 +135,7 @@ final class Autoscaler {
 
     private Set<Term> ableToTake(List<Term> workers) {
         return workers.stream()
+                .filter(worker -> !loads.overloads().showsAMove(worker))
                 .filter(worker -> !loads.overloads().withBacklog().contains(worker) && !waitsForKafka(worker))
                 .collect(Collectors.toSet());
     }

@@ -21,7 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads the workers' reports once a second, for where the load is and who cannot keep up with it. A new leader starts afresh. */
@@ -51,6 +53,7 @@ final class Loads {
                 context.state().tenures().stream().filter(EpochState::isCurrent).toList();
         // A range that is moving, blocked or held back would be no better off on another worker.
         overloads.observe(context.nanos(), demandsByOwner(current.stream().filter(this::lacksOnlyTime)));
+        overloads.observeMoves(context.nanos(), moving().map(EpochState::owner).toList());
         Map<Term, List<Demand>> demands = demandsByOwner(current.stream());
         CallCosts costs = new CallCosts(demands.values());
         usualNanos = costs.usualNanos();
@@ -92,7 +95,17 @@ final class Loads {
 
     /** Whether no state is on its way. */
     boolean isSettled() {
-        return context.state().tenures().stream().allMatch(tenure -> tenure.isCurrent() && roster.hasLanded(tenure));
+        return moving().findAny().isEmpty();
+    }
+
+    /** Whether over half of these workers neither send nor receive state. A large fleet is nearly always replacing some machine. */
+    boolean areMostSettled(List<Term> workers) {
+        Set<Term> moving = moving().map(EpochState::owner).collect(Collectors.toSet());
+        return 2 * workers.stream().filter(moving::contains).count() < workers.size();
+    }
+
+    private Stream<EpochState> moving() {
+        return context.state().tenures().stream().filter(tenure -> !tenure.isCurrent() || !roster.hasLanded(tenure));
     }
 
     boolean isOverloaded() {
@@ -114,14 +127,17 @@ final class Loads {
         return loads;
     }
 
-    /** Whether one key has most of the load of a worker that is behind. */
+    /** Whether one key has most of the load of a worker that is behind, and has no part in a move. */
     boolean isAnyOverloadedByOneKey() {
-        return overloads.workers().stream().anyMatch(worker -> {
-            double total = rangesOf(worker).mapToDouble(RangeLoad::total).sum();
-            return rangesOf(worker)
-                    .flatMap(load -> load.hotKeys().values().stream())
-                    .anyMatch(key -> key > total / 2);
-        });
+        return overloads.workers().stream()
+                .filter(worker -> !overloads.showsAMove(worker))
+                .anyMatch(worker -> {
+                    double total =
+                            rangesOf(worker).mapToDouble(RangeLoad::total).sum();
+                    return rangesOf(worker)
+                            .flatMap(load -> load.hotKeys().values().stream())
+                            .anyMatch(key -> key > total / 2);
+                });
     }
 
     /** The narrowest range that a key can have. */

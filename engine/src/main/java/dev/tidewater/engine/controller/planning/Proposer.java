@@ -307,10 +307,11 @@ final class Proposer {
 
     private List<Placement> replacing(List<Term> workers) {
         List<Holding> current = holdings.current();
-        List<Placement> needed = new NeededMoves(current, workers)
-                .within(
+        NeededMoves moves = new NeededMoves(current, workers);
+        List<Placement> needed = moves.oneForOne()
+                .orElseGet(() -> moves.within(
                         budget.withoutEvidence(),
-                        StageBalancer.balance(current, workers, state.layout().ids()));
+                        StageBalancer.balance(current, workers, state.layout().ids())));
         // Starting workers is the only way to scale such a job out.
         boolean mayBeARescue = useAllWorkers
                 && workers.size() > candidates.wanted()

@@ -55,6 +55,21 @@ class HotSpotsTest {
     }
 
     @Test
+    void aPlanThatIsNotYetWorthItsBytesKeepsItsEvidence() {
+        Map<Term, Long> rates = byWorker(key -> key % PARTITIONS == 3 ? 10 * USUAL : USUAL);
+        List<Long> evidenceSeconds = new ArrayList<>();
+        for (int second = 0; second <= 100; second++) {
+            long nanos = Duration.ofSeconds(second).toNanos();
+            if (policy.isDue(nanos, rates)) {
+                policy.evidence().values().forEach(time -> evidenceSeconds.add(time.toSeconds()));
+                policy.postpone(nanos);
+            }
+        }
+
+        assertThat(evidenceSeconds).containsExactly(15L, 17L, 20L, 22L, 25L);
+    }
+
+    @Test
     void letsAWanderingHotSpotBe() {
         int plans = 0;
         for (int turn = 0; turn < 100; turn++) {
