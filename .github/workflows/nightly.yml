@@ -6,15 +6,24 @@ on:
 permissions:
   contents: read
 jobs:
+  workloads:
+    runs-on: ubuntu-latest
+    outputs:
+      names: ${{ steps.list.outputs.names }}
+    steps:
+      - uses: actions/checkout@v4
+      - id: list
+        run: |
+          names=$(grep -oP '^    \K[A-Z_]+(?=\()' verify/src/main/java/dev/tidewater/verify/sim/SimulatedJob.java | jq -Rnc '[inputs]')
+          echo "names=$names" >>"$GITHUB_OUTPUT"
   simulate:
+    needs: workloads
     runs-on: ubuntu-latest
     timeout-minutes: 300
     strategy:
       fail-fast: false
       matrix:
-        job:
-          [LEDGER, PARTS, WORKING_SETS, ALARMS, JITTERY_ALARMS, INPUTS, OUTPUTS, REQUESTS, POISON, HANGS, SAVED_LEDGER, SAVED_ALARMS,
-           STOPPED_LEDGER, STOPPED_ALARMS, STALLS, OUTPUT_IDS, MAINTENANCE, WHOLE_RECORDS, JOINS, STOPPED_JOINS, TABLES]
+        job: ${{ fromJSON(needs.workloads.outputs.names) }}
     steps:
       - uses: actions/checkout@v4
       - uses: actions/setup-java@v4
