@@ -4,6 +4,8 @@ One file for each key decision: the problem and how we knew, the options with th
 one won. Figures here are as they were measured then; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
 The words are [the architecture's](../docs/architecture.md#words). "The design" is the plan that was written before any code.
 
+Language models did all this work. Where a page says tester, reviewer, reader or developer, it means a model in that role, and "outside" or "new" means one that had not written the code in question.
+
 ## The protocol
 - [Ownership first, state later: lazy post-copy](decisions/lazy-post-copy.md)
 - [Commits are plain appends, not Kafka transactions](decisions/commit-without-transactions.md)
@@ -108,8 +110,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [One contract for the simulated Kafka and the real one](decisions/one-contract.md)
 - [Model checking](decisions/model-checking.md)
 - [Bugs found by the simulator](bugs/bugs-found-by-the-simulator.md), [by chaos](bugs/bugs-found-by-chaos.md) and [by fuzzing](decisions/fuzzing.md)
-- [What the first job from outside ran into](runs/first-outside-job.md)
-- [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md), and [the failures of its shop job](runs/shop-failures.md)
+- [What the first job from outside ran into](runs/first-outside-job.md), and [a first reading of the manual for 0.2](runs/first-reading-of-the-manual.md)
+- [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md), and [the failures of its shop job](runs/shop-failures.md); [the runs on each version](runs/kafka-versions.md)
 - [Planted bugs](decisions/planted-bugs.md)
 - [Checking the calls that wait](decisions/checking-calls.md), [seeds that caught up late under a rush](runs/late-under-a-rush.md), and [overlapping flushes](decisions/overlapping-flushes.md)
 - [Leads that nobody has settled](bugs/leads.md)
@@ -442,6 +444,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [X20](bugs/bug-X20-notes-that-do-not-fit-block-an-upgraded-job.md). Notes that did not fit blocked an upgraded job after a crash or a merge
 - [TF4](bugs/bug-TF4-three-growths-and-few-keys.md). After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys
 - [TF5](bugs/bug-TF5-missing-primitive-beside-a-setter.md). A missing primitive can be read as 0 if its class has a setter or a creator
+- [K67](bugs/bug-K67-checkers-that-excuse-too-much.md). Checkers excused more than the fault explained
 - [EV1](bugs/bug-EV1-noexec-taken-for-damage.md). With a `noexec` temporary directory, sound input was taken for damage
 - [W251](bugs/bug-W251-late-records-dropped-by-a-skip.md). A skip of all late records dropped those that the dead letters could have taken
 - [W252](bugs/bug-W252-records-of-1969.md). Records with no Kafka timestamp went to a window of 1969
@@ -454,10 +457,8 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [ST2](bugs/bug-ST2-wrong-counts-on-a-mirror.md). Two ways to wrong counts on a mirror
 - [ST3](bugs/bug-ST3-settings-that-kafka-never-got.md). Settings of `--kafka-config` that had no effect
 
-**A limit that the guarantees state**
-- [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
-
 **Open**
+- [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
 - [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 - [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and at 2 TB
 - [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
@@ -465,5 +466,4 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [SK1](bugs/bug-SK1-misplaced-record-waits-for-a-silent-broker.md). A misplaced record holds up its range while an unrelated broker is silent
 - [SK2](bugs/bug-SK2-machine-that-stays-off-after-two-elections.md). After two elections, the failover of a machine that stays off waits though nothing was lost
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
-- [K67](bugs/bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
 - [K68](bugs/bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has

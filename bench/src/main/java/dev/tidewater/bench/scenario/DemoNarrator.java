@@ -95,7 +95,7 @@ record DemoNarrator(Options options) implements Narrator {
                 A chart, every figure and the logs are in %s
 
                 Next:
-                  ./tidewater new ../my-job     write a job of your own     docs/writing-jobs.md
+                  ./tidewater new ../my-job     write a job of your own     docs/tutorial.md
                   ./tidewater up --help         run one, and rescale it     docs/commands.md
                   ./tidewater bench everyday    measure, on a big machine   docs/benchmarks.md\
                 """, Runtime.getRuntime().availableProcessors(), out));

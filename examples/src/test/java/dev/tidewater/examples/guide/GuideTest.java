@@ -1,11 +1,13 @@
 package dev.tidewater.examples.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Parameters;
 import dev.tidewater.examples.guide.PageViews.Click;
 import dev.tidewater.examples.guide.PageViews.Views;
+import dev.tidewater.examples.guide.Takings.Ride;
 import dev.tidewater.testkit.Disruption;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.JobHarness;
@@ -31,7 +33,7 @@ class GuideTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
 
     @ParameterizedTest
-    @ValueSource(strings = {"writing-jobs.md", "joins.md", "windows.md", "services.md"})
+    @ValueSource(strings = {"tutorial.md", "writing-jobs.md", "joins.md", "windows.md", "services.md"})
     void everySnippetInThePageIsCompiledHere(String page) throws IOException {
         StringBuilder sources = new StringBuilder();
         sources.append(
@@ -92,6 +94,21 @@ class GuideTest {
 
     @ParameterizedTest
     @EnumSource(Disruption.class)
+    void closesAnHourOnceTheQuietTableHasPassedIt(Disruption disruption) {
+        JobHarness job = JobHarness.start(Takings::job, disruption);
+        job.input("stations", Codecs.STRING, Codecs.STRING).send("s1", "north", 0);
+        job.input("rides", Codecs.STRING, Takings.RIDE)
+                .send("bike-1", new Ride("s1", 100, 60_000))
+                .send("bike-2", new Ride("s1", 50, 70_000))
+                .send("bike-1", new Ride("s1", 80, 3_700_000));
+        assertEquals(List.of(), job.take(Takings.TAKINGS));
+
+        job.advanceTo(3_700_000);
+        assertEquals(List.of(Map.entry("north", "150 cents")), job.take(Takings.TAKINGS));
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disruption.class)
     void countsEachMinutesViews(Disruption disruption) {
         JobHarness job = JobHarness.start(() -> new PageViews().job(Parameters.none()), disruption);
 
@@ -100,7 +117,7 @@ class GuideTest {
                 .send("bob", new Click("/home", false, 18_000))
                 .send("ann", new Click("/shop", false, 65_000));
 
-        assertThat(job.take(PageViews.VIEWS)).containsExactly(Map.entry("/home", new Views(0, 2)));
+        assertEquals(List.of(Map.entry("/home", new Views(0, 2))), job.take(PageViews.VIEWS));
     }
 
     @Test

@@ -13,7 +13,7 @@ import dev.tidewater.api.flow.Windows;
 import dev.tidewater.codecs.JsonCodec;
 import java.time.Duration;
 
-/** The first job of docs/writing-jobs.md. */
+/** The first job of docs/tutorial.md. */
 public final class PageViews implements JobProvider {
     public record Click(String page, boolean robot, long time) {}
 
