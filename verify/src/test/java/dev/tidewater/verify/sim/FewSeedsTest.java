@@ -8,9 +8,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The quick tests' sample of what {@link SimulationTest} searches. */
 class FewSeedsTest {
+    static final String JOBS = "LEDGER|ALARMS";
+
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.MATCH_ANY, names = JOBS)
     void theFirstSeedsKeepEveryPromise(SimulatedJob job) {
+        assertFirstSeedsPass(job);
+    }
+
+    static void assertFirstSeedsPass(SimulatedJob job) {
         Trace.silence();
 
         assertThat(Campaign.run(job, 1, 2, 2, _ -> {}).failures())
