@@ -53,8 +53,12 @@ final class Display {
         if (WallClock.second() < printedSecond + intervalSeconds) {
             return;
         }
-        progress.problems().stream().limit(MOST_PROBLEMS).forEach(problem -> sayOnce("problem: " + problem));
         long done = load.eventsDone();
+        // The history is sent as a backlog, so that the job is behind with it is no news.
+        progress.problems().stream()
+                .filter(problem -> done >= historyEvents || !problem.contains(" is behind: "))
+                .limit(MOST_PROBLEMS)
+                .forEach(problem -> sayOnce("problem: " + problem));
         long nowMicros = WallClock.micros();
         double rate = (done - printedDone) * 1e6 / (nowMicros - printedMicros);
         String workers =
