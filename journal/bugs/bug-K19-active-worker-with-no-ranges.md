@@ -14,7 +14,7 @@ The plan that takes a silent worker's ranges is logged before its fence is writt
 Once a new leader has heard from every worker, it plans a rebalance if an active one owns nothing and would get something. It does so only at its takeover, and not if the last plan was an operator's merge.
 
 ## Test
-`UnfinishedFenceWithNoSpareTest`, in the simulator, which was an expected failure before the fix.
+`UnfinishedFenceTest.withNoSpareTheWorkerThatComesBackIsGivenItsShareAgain`, in the simulator, which was an expected failure before the fix.
 
 ## Attacked
 The test fails without the fix. The first reproduction, on real processes, now ends with two ranges on each worker and every count right.

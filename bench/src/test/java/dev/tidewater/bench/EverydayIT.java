@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,11 +14,8 @@ class EverydayIT {
     @Test
     void growsAndShrinksWithEveryAnswerRightAndLeavesNothingBehind(@TempDir Path scratch) throws Exception {
         Path cluster = scratch.resolve("cluster");
-        Path output = scratch.resolve("output.txt");
-        ProcessBuilder bench = new ProcessBuilder(
-                        System.getProperty("tidewater.home") + "/tidewater", "bench", "everyday")
-                .redirectErrorStream(true)
-                .redirectOutput(output.toFile());
+        ProcessBuilder bench =
+                new ProcessBuilder(System.getProperty("tidewater.home") + "/tidewater", "bench", "everyday");
         bench.command().addAll(List.of("--meters=600", "--rate=1000", "--workers=2", "--peak=3", "--partitions=4"));
         bench.command().addAll(List.of("--warm-up=1s", "--steady=2s", "--window=3s", "--tail=1s", "--control=1s"));
         bench.command()
@@ -28,21 +23,12 @@ class EverydayIT {
                         "--bill-all", "--patience=60s", "--worker-heap=768m", "--dir=" + cluster, "--out=" + scratch));
         // This is also the test of a local cluster that has secrets.
         bench.command().add("--secure");
-        bench.environment().put("TIDEWATER_NO_BUILD", "1");
         bench.environment().put("TIDEWATER_TOOL_OPTS", "-Xms256m -XX:SoftMaxHeapSize=256m");
 
-        Process process = bench.start();
-        try {
-            assertThat(process.waitFor(5, TimeUnit.MINUTES))
-                    .as(Files.readString(output))
-                    .isTrue();
-        } finally {
-            process.destroy();
-            process.waitFor();
-        }
+        BenchProcess process = BenchProcess.run(bench, scratch);
 
-        String printed = Files.readString(output);
-        assertThat(process.exitValue()).as(printed).isZero();
+        String printed = process.printed();
+        assertThat(process.exitCode()).as(printed).isZero();
         assertThat(printed.substring(Math.max(0, printed.length() - 1500)))
                 .contains("grow 2 → 3", "shrink 3 → 2", "added p99: ", "steady p99: ", "longest latency: ")
                 .containsPattern("answers: all \\d+ right\n$");

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.bench.engine.Progress;
 import dev.tidewater.bench.report.ReportFiles;
 import dev.tidewater.bench.report.Stretch;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,11 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MovesIT {
     @Test
     void shrinksUnderBurstsOverASlowNetworkAndASlowS3WithEveryAnswerRight(@TempDir Path scratch) throws Exception {
-        Path output = scratch.resolve("output.txt");
-        ProcessBuilder bench = new ProcessBuilder(
-                        System.getProperty("tidewater.home") + "/tidewater", "bench", "moves-small")
-                .redirectErrorStream(true)
-                .redirectOutput(output.toFile());
+        ProcessBuilder bench =
+                new ProcessBuilder(System.getProperty("tidewater.home") + "/tidewater", "bench", "moves-small");
         bench.command()
                 .addAll(List.of("--meters=400", "--rate=100", "--workers=1", "--peak=2", "--partitions=2", "--no-pin"));
         bench.command()
@@ -29,19 +24,8 @@ class MovesIT {
         bench.command()
                 .addAll(List.of(
                         "--slow-s3", "--patience=60s", "--dir=" + scratch.resolve("cluster"), "--out=" + scratch));
-        bench.environment().put("TIDEWATER_NO_BUILD", "1");
 
-        Process process = bench.start();
-        try {
-            assertThat(process.waitFor(5, TimeUnit.MINUTES))
-                    .as(Files.readString(output))
-                    .isTrue();
-        } finally {
-            process.destroy();
-            process.waitFor();
-        }
-
-        String printed = Files.readString(output);
+        String printed = BenchProcess.run(bench, scratch).printed();
         assertThat(printed).containsPattern("answers: all \\d+ right\n$");
         Stretch shrink = ReportFiles.read(scratch).stretches().stream()
                 .filter(stretch -> stretch.kind() == Stretch.Kind.RESCALE)

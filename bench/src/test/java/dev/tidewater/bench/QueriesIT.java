@@ -2,10 +2,8 @@ package dev.tidewater.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,29 +22,17 @@ class QueriesIT {
                 "large-key --entries=10000"
             })
     void growsAndShrinksWithEveryAnswerRight(String scenario, @TempDir Path scratch) throws Exception {
-        Path output = scratch.resolve("output.txt");
-        ProcessBuilder bench = new ProcessBuilder(System.getProperty("tidewater.home") + "/tidewater", "bench")
-                .redirectErrorStream(true)
-                .redirectOutput(output.toFile());
+        ProcessBuilder bench = new ProcessBuilder(System.getProperty("tidewater.home") + "/tidewater", "bench");
         bench.command().addAll(List.of(scenario.split(" ", -1)));
         bench.command().addAll(List.of("--rate=1000", "--workers=1", "--peak=2", "--partitions=2"));
         bench.command().addAll(List.of("--warm-up=1s", "--steady=1s", "--window=2s", "--tail=0s", "--control=0s"));
         bench.command().addAll(List.of("--patience=60s", "--worker-heap=256m", "--out=" + scratch));
-        bench.environment().put("TIDEWATER_NO_BUILD", "1");
         bench.environment().put("TIDEWATER_TOOL_OPTS", "-Xms256m -XX:SoftMaxHeapSize=256m");
 
-        Process process = bench.start();
-        try {
-            assertThat(process.waitFor(5, TimeUnit.MINUTES))
-                    .as(Files.readString(output))
-                    .isTrue();
-        } finally {
-            process.destroy();
-            process.waitFor();
-        }
+        BenchProcess process = BenchProcess.run(bench, scratch);
 
-        String printed = Files.readString(output);
-        assertThat(process.exitValue()).as(printed).isZero();
+        String printed = process.printed();
+        assertThat(process.exitCode()).as(printed).isZero();
         assertThat(printed)
                 .contains("grow 1 → 2: ", "shrink 2 → 1: ", "added p99: ", "state a worker")
                 .containsPattern("answers: all [1-9]\\d* right\n$");

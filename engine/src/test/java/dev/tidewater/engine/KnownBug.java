@@ -8,7 +8,7 @@ import org.opentest4j.TestAbortedException;
  * <pre>{@code
  * cluster.compact(input);                            // the set-up, which fails as any test does
  * long counted = cluster.count();
- * KnownBug.expectFailure("K14", "but was: 7", () -> assertThat(counted).isEqualTo(10));
+ * KnownBug.expectFailure("ID", "but was: 7", () -> assertThat(counted).isEqualTo(10));
  * }</pre>
  *
  * <p>The assertion states the right behaviour. To turn the test into an ordinary one, unwrap it.
@@ -25,7 +25,7 @@ public final class KnownBug {
     /**
      * Ends the test as skipped if the promise is broken in the known way, and fails it otherwise.
      *
-     * @param id as in {@code journal/bug-ID-*.md}
+     * @param id as in {@code journal/bugs/bug-ID-*.md}
      * @param symptom part of the failed assertion's message, which tells this bug from another failure
      */
     public static void expectFailure(String id, String symptom, Promise promise) {

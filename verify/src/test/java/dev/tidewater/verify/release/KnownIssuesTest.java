@@ -29,7 +29,9 @@ class KnownIssuesTest {
     void everyExpectedFailureIsOne() throws IOException {
         List<String> expected = new ArrayList<>();
         try (Stream<Path> modules = Files.list(HOME)) {
-            for (Path tests : modules.map(module -> module.resolve("src/test/java")).filter(Files::isDirectory).toList()) {
+            for (Path tests : modules.map(module -> module.resolve("src/test/java"))
+                    .filter(Files::isDirectory)
+                    .toList()) {
                 try (Stream<Path> files = Files.walk(tests)) {
                     for (Path file : files.filter(Files::isRegularFile).toList()) {
                         expected.addAll(idsIn(Files.readString(file), EXPECTED));

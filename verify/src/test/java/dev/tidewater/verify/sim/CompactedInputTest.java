@@ -3,17 +3,12 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.controller.savepoints.Origin;
-import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
-import dev.tidewater.engine.protocol.Request;
-import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
-import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,18 +61,7 @@ class CompactedInputTest extends StagedCounts {
     @Test
     void aJobFromASavepointIsBlockedByWhatWasRemovedSince() {
         startAndCountTwo();
-        operator.client().save("", _ -> {});
-        pass(30);
-        List<Result<Response.Saves>> saves = new ArrayList<>();
-        operator.client().saves(new Request.DescribeSaves(), saves::add);
-        pass(1);
-        SavepointId savepoint = ((Result.Ok<Response.Saves>) saves.getFirst())
-                .value().latest().stream().findFirst().orElseThrow().id();
-        cluster.machines().forEach(Machine::losePower);
-        pass(60);
-        cluster.kafka().empty(Cluster.TOPICS.control());
-        cluster.kafka().empty(Cluster.TOPICS.journal());
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        SavepointId savepoint = saveAndLoseTheJob();
         // A fetch may end within a longer gap, and the problem then names only its start.
         count(2);
         only(INPUT).compactByKey();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.port.LateCopy;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -12,8 +11,6 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
-import dev.tidewater.verify.sim.ports.SimLog;
-import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
@@ -152,18 +149,7 @@ class LateCopyNotesTest extends StagedCounts {
                 return method.invoke(ports.log(), arguments);
             }
             Partition partition = (Partition) arguments[0];
-            held.add(new Held(
-                    partition,
-                    () -> new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
-                            .publish(
-                                    partition,
-                                    (long) arguments[1],
-                                    (int) arguments[2],
-                                    (int) arguments[3],
-                                    (byte[]) arguments[4],
-                                    (Log.Compression) arguments[5],
-                                    (long) arguments[6],
-                                    _ -> {})));
+            held.add(new Held(partition, () -> LogTap.deliver(world, cluster, arguments)));
             Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
             ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
             return null;

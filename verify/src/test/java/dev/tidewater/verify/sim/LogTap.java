@@ -1,9 +1,14 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.ports.SimLog;
+import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.World;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.function.BiPredicate;
@@ -26,6 +31,20 @@ final class LogTap {
                             Timeline.SECONDS, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
             return null;
         });
+    }
+
+    /** Delivers a call of {@code publish} that a tap has held up. Another client does it, as a socket would whatever became of its process. */
+    static void deliver(World world, Cluster cluster, Object[] arguments) {
+        new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
+                .publish(
+                        (Partition) arguments[0],
+                        (long) arguments[1],
+                        (int) arguments[2],
+                        (int) arguments[3],
+                        (byte[]) arguments[4],
+                        (Log.Compression) arguments[5],
+                        (long) arguments[6],
+                        _ -> {});
     }
 
     /** Every call goes to the handler, which passes on those that it wants to. */

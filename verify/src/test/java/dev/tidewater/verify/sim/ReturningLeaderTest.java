@@ -2,14 +2,9 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.verify.sim.ports.SimLog;
-import dev.tidewater.verify.sim.ports.SimLoop;
-import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,7 +59,7 @@ class ReturningLeaderTest extends StagedCounts {
         return LogTap.through(ports, (_, method, arguments) -> {
             String name = method.getName();
             if (losesWrites && name.equals("publish")) {
-                held.add(() -> deliver(arguments));
+                held.add(() -> LogTap.deliver(world, cluster, arguments));
             } else if (!losesSearches || !name.equals("traceProducer")) {
                 return method.invoke(ports.log(), arguments);
             }
@@ -72,18 +67,5 @@ class ReturningLeaderTest extends StagedCounts {
             ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
             return null;
         });
-    }
-
-    private void deliver(Object[] arguments) {
-        new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
-                .publish(
-                        (Partition) arguments[0],
-                        (long) arguments[1],
-                        (int) arguments[2],
-                        (int) arguments[3],
-                        (byte[]) arguments[4],
-                        (Log.Compression) arguments[5],
-                        (long) arguments[6],
-                        _ -> {});
     }
 }

@@ -33,12 +33,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What the store holds is damaged, deleted, or no longer needed. */
-class StoredStateTest extends StagedCounts {
+class StoredStateTest extends StagedSavepoints {
     private static final int TEN_MINUTES = 600;
     private static final int BLOBS = 400;
     private static final String STRAY_RUN = "stray.t1.r1.run";
 
-    private final Catalog catalog = new Catalog(cluster.store().connect("operator"));
     private final List<String> refusals = new ArrayList<>();
     private int refusedWrites;
 
@@ -569,31 +568,6 @@ class StoredStateTest extends StagedCounts {
 
     private void damage(String name) {
         cluster.store().bytesOf(name).orElseThrow()[20] ^= 1;
-    }
-
-    private Savepoint save() throws IOException {
-        operator.client().save("", _ -> {});
-        pass(20);
-        return catalog.list().getFirst().manifest().orElseThrow();
-    }
-
-    private Savepoint saveWithoutTopicIds() throws IOException {
-        Savepoint taken = save();
-        List<Savepoint.Input> unknown = taken.inputs().stream()
-                .map(input -> new Savepoint.Input(input.stage(), input.topic(), input.isInternal(), input.partitions()))
-                .toList();
-        Savepoint old = new Savepoint(
-                taken.id(), taken.job(), taken.label(), taken.takenMillis(), unknown, taken.writers(), taken.parts());
-        catalog.publish(old);
-        return old;
-    }
-
-    private void endTheJob() {
-        cluster.machines().forEach(Machine::losePower);
-        pass(20);
-        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal(), COUNTS.topic(), REJECTS)
-                .forEach(cluster.kafka()::empty);
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
     }
 
     private void startOnAnotherTopicFrom(Savepoint savepoint) {

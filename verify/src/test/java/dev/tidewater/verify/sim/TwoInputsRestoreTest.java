@@ -8,18 +8,16 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.cluster.Machine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A savepoint has no topic ids, and one of its two inputs is another topic by now. */
-class TwoInputsRestoreTest extends StagedCounts {
+class TwoInputsRestoreTest extends StagedSavepoints {
     private static final String SIDE = "side";
     private static final String NEW_SIDE = "side-2";
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
@@ -70,28 +68,6 @@ class TwoInputsRestoreTest extends StagedCounts {
                         world.timeline().wallMillis(),
                         0);
         pass(1);
-    }
-
-    private Savepoint saveWithoutTopicIds() throws IOException {
-        Catalog catalog = new Catalog(cluster.store().connect("operator"));
-        operator.client().save("", _ -> {});
-        pass(20);
-        Savepoint taken = catalog.list().getFirst().manifest().orElseThrow();
-        List<Savepoint.Input> unknown = taken.inputs().stream()
-                .map(input -> new Savepoint.Input(input.stage(), input.topic(), input.isInternal(), input.partitions()))
-                .toList();
-        Savepoint old = new Savepoint(
-                taken.id(), taken.job(), taken.label(), taken.takenMillis(), unknown, taken.writers(), taken.parts());
-        catalog.publish(old);
-        return old;
-    }
-
-    private void endTheJob() {
-        cluster.machines().forEach(Machine::losePower);
-        pass(20);
-        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal(), COUNTS.topic(), REJECTS)
-                .forEach(cluster.kafka()::empty);
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
     }
 
     private void start(Savepoint savepoint, Job code) {

@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +17,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The leader replaces a silent worker with a spare, and dies before its fence is in that worker's journal. */
+/** The leader replaces a silent worker, and dies before its fence is in that worker's journal. */
 class UnfinishedFenceTest extends StagedJob {
     private static final int WANTED = 5;
 
@@ -26,7 +27,7 @@ class UnfinishedFenceTest extends StagedJob {
     private Runnable mend;
 
     @BeforeEach
-    void replaceAWorkerWithoutFencingIt() {
+    void startAllWorkers() {
         Trace.silence();
         cluster.tap((machine, ports) -> cluster.controllers().contains(machine) ? losingFences(ports) : ports);
         cluster.kafka()
@@ -36,7 +37,10 @@ class UnfinishedFenceTest extends StagedJob {
         machines = List.copyOf(cluster.workers());
         operator.watch();
         awaitStatus("all to join", job -> job.workers().size() == machines.size());
-        operator.client().command(new Command.Rescale(WANTED), _ -> {});
+    }
+
+    private void replaceAWorkerWithoutFencingIt(int wanted) {
+        operator.client().command(new Command.Rescale(wanted), _ -> {});
         awaitStatus("the job to run", job -> job.running() && job.plan().finished());
         senders.touchEveryKey();
         progress.await("every result", exactlyOnce::missing);
@@ -52,6 +56,7 @@ class UnfinishedFenceTest extends StagedJob {
 
     @Test
     void ifTheWorkerReportsToTheNextLeaderItIsReleased() {
+        replaceAWorkerWithoutFencingIt(WANTED);
         mend.run();
 
         restartControllersAndSettle();
@@ -61,6 +66,7 @@ class UnfinishedFenceTest extends StagedJob {
 
     @Test
     void ifItIsDeadNobodyIsReleasedInItsPlace() {
+        replaceAWorkerWithoutFencingIt(WANTED);
         silent.kill();
 
         restartControllersAndSettle();
@@ -69,10 +75,31 @@ class UnfinishedFenceTest extends StagedJob {
         assertThat(operator.status().orElseThrow().plan().reason()).isEqualTo("failover");
     }
 
-    private void restartControllersAndSettle() {
+    @Test
+    void withNoSpareTheWorkerThatComesBackIsGivenItsShareAgain() {
+        replaceAWorkerWithoutFencingIt(machines.size());
+        mend.run();
+        restartControllers();
+        world.timeline().runFor(10 * 60 * Timeline.SECONDS);
+        serveEveryKey();
+
+        assertThat(active()).hasSize(machines.size());
+        List<JobStatus.Worker> workers = operator.status().orElseThrow().workers();
+        assertThat(workers)
+                .filteredOn(worker -> worker.ranges().isEmpty())
+                .extracting(worker -> worker.info().id())
+                .as("active workers with no range, ten minutes after the last fault")
+                .isEmpty();
+    }
+
+    private void restartControllers() {
         cluster.controllers().forEach(Machine::kill);
         losingFences = false;
         cluster.controllers().forEach(cluster::boot);
+    }
+
+    private void restartControllersAndSettle() {
+        restartControllers();
         // A new leader also leaves out a spare until it has heard from it.
         awaitStatus(
                 "that worker to have gone",

@@ -2,15 +2,10 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Log;
-import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
-import dev.tidewater.verify.sim.ports.SimLog;
-import dev.tidewater.verify.sim.ports.SimLoop;
-import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -148,7 +143,6 @@ class WipedOutputTest extends StagedCounts {
         assertRight(3);
     }
 
-    /** Another client delivers the held request, as a socket does whatever becomes of its process. */
     @SuppressWarnings("unchecked")
     private Ports holding(Ports ports) {
         return LogTap.through(ports, (_, method, arguments) -> {
@@ -160,16 +154,7 @@ class WipedOutputTest extends StagedCounts {
                 return method.invoke(ports.log(), arguments);
             }
             holdsNext = false;
-            held.add(() -> new SimLog(world, cluster.kafka(), new SimLoop(world, "socket"), Timeline.SECONDS)
-                    .publish(
-                            (Partition) arguments[0],
-                            (long) arguments[1],
-                            (int) arguments[2],
-                            (int) arguments[3],
-                            (byte[]) arguments[4],
-                            (Log.Compression) arguments[5],
-                            (long) arguments[6],
-                            _ -> {}));
+            held.add(() -> LogTap.deliver(world, cluster, arguments));
             Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
             if (failsHeld) {
                 ports.loop().schedule(0, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
