@@ -48,6 +48,17 @@ Our first guess was that the last machines were short of processor time, and yie
 **The last 23 s were another move's.** A slow machine was replaced 74 s into the grow. That move had a deadline of its own and kept it, in 130 s, but the benchmark waits until nothing moves.
 We did not hurry such a move, since it would take the processor of a machine that is slow already.
 
+## A busy worker that keeps up
+In a shrink under bills on two-core machines, the five new owners landed after 145, 150, 168, 180 and 254 s. Three things looked alike in the progress line, and only the last was the pacer's fault.
+
+- No file moved for 25 s. The working set's read-ahead goes first, the copy was yielding at about 4 MiB/s, and the line counts only files.
+- The last worker fell 17 s behind. For 100 s it lost 13 to 28% of its time to its host or disk, and its log shows the copy at that same floor.
+- Once it had caught up, it still copied next to nothing until the deadline. The rule for overdue copies then gave it 34 MB/s, and the job's p99 stayed at 160 to 280 ms. So it could afford that, and had been yielding in vain.
+
+With a loop that is three quarters full, any collection makes an event 50 ms old, and the rate halves up to three times in the 100 ms in which it can rise once.
+A copy that would miss its deadline at an even pace now keeps the pace that it needs while no event is 150 ms old. We did not raise the threshold for all copies, since those on time would then add latency for nothing.
+In `MigrationThrottleTest`, with events always 100 ms old, 6 GiB land within 155 s. By calculation, the old rules would take 285.
+
 ## A kill soon after a start
     ./tidewater bench failover --slow-s3 --import --workers 1 --peak 1 --partitions 2 --meters 3000 --rate 3000 --worker-heap 512m --warm-up 10s --steady 3s
 

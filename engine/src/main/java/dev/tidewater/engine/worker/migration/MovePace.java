@@ -19,6 +19,7 @@ final class MovePace {
     private double required;
     private double overdue;
     private boolean isBehind;
+    private boolean wouldEndLate;
     private boolean sourceLeaves;
     private long sourceLeavesAtNanos;
 
@@ -55,6 +56,11 @@ final class MovePace {
         return isBehind;
     }
 
+    /** Whether an even pace from now on would miss the deadline. A source is told of no progress until a range has landed, and cannot say. */
+    boolean wouldEndLate() {
+        return wouldEndLate;
+    }
+
     void onSourceLeaving(long atNanos) {
         sourceLeavesAtNanos = sourceLeaves ? Math.min(sourceLeavesAtNanos, atNanos) : atNanos;
         sourceLeaves = true;
@@ -65,6 +71,7 @@ final class MovePace {
         sourceLeaves &= bytesLeft > 0 && nowNanos < sourceLeavesAtNanos;
         required = 0;
         isBehind = false;
+        wouldEndLate = false;
         overdue = 0;
         if (bytesLeft == 0) {
             moveBytes = 0;
@@ -78,7 +85,9 @@ final class MovePace {
             // It aims a little early, and never slows down again, or the last bytes would crawl.
             long nanosLeft = Math.max(1, startNanos + deadlineNanos - graceNanos() - nowNanos);
             wanted = Math.max(wanted, Math.min(most, bytesLeft * 1e9 / nanosLeft));
-            isBehind = (double) bytesLeft / moveBytes > (double) nanosLeft / (deadlineNanos - 2 * graceNanos());
+            double nanosAtEvenPace = (double) bytesLeft / moveBytes * (deadlineNanos - 2 * graceNanos());
+            isBehind = nanosAtEvenPace > nanosLeft;
+            wouldEndLate = bytesLeft < moveBytes && nowNanos - startNanos + nanosAtEvenPace > deadlineNanos;
         }
         if (sourceLeaves) {
             double needed = bytesLeft * 1e9 / (sourceLeavesAtNanos - nowNanos);

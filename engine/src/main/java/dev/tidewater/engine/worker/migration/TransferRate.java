@@ -9,7 +9,8 @@ import java.time.Duration;
  * <ol>
  *   <li>If events are late because the core or the link is full, or their fetches stand in a queue, the copy <em>yields</em>: the
  *       rate halves, whatever the move's deadline needs. While a {@link YieldTrial} finds that this is in vain, it keeps as much as
- *       misses take. Past the deadline, misses also earn it its even pace, until events are far behind.
+ *       misses take. One that would end late keeps its pace while events are hardly late.
+ *       Past the deadline, misses also earn it its even pace, until events are far behind.
  *   <li>If events wait for the copy, or it is behind its {@link MovePace}, it <em>hurries</em>: it takes all but a fifth of the
  *       loop's time. It also hurries, up to a limit, if a full loop has misses and another core is idle.
  *   <li>Otherwise it <em>strolls</em>, and leaves the loop idle for a third to a half of the time. Queues show only once the
@@ -35,6 +36,9 @@ final class TransferRate {
 
     /** Events that are older are falling behind for good, and an overdue copy yields to them like any other. */
     private static final long FAR_BEHIND_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** On a busy worker, any collection or run of dear calls makes events this old. A copy that would end late does not yield to those. */
+    private static final long HARDLY_LATE_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final double YIELD = 0.5;
     private static final double HURRY = 1.6;
@@ -107,6 +111,9 @@ final class TransferRate {
                         && window.missBytesPerSecond() > 0
                         && window.oldestEventNanos() < FAR_BEHIND_NANOS) {
                     least = Math.max(least, pace.overdue());
+                }
+                if (pace.wouldEndLate() && window.oldestEventNanos() < HARDLY_LATE_NANOS) {
+                    least = Math.max(least, pace.wanted());
                 }
             }
             bytesPerSecond = Math.max(least, next(window, delay, hasQueue));

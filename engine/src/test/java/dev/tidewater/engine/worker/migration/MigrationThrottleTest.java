@@ -210,13 +210,33 @@ class MigrationThrottleTest {
     void pastItsDeadlineACopyThatWouldEndMissesKeepsAnEvenPaceUntilEventsAreFarBehind() {
         long[] ageNanos = {1000 * MILLI};
         transfer(false);
-        fetchInAQueue(() -> loop.nanos() / (500 * MILLI) % 8 == 0 ? 0 : ageNanos[0]);
+        fetchInAQueue(() -> onAndOff(ageNanos[0]));
         assertThat(megabytesPerSecondOver(150)).isLessThan(5);
 
         assertThat(megabytesPerSecondOver(20)).isCloseTo(LARGE_MOVE_BYTES / 150e6, withinPercentage(15));
 
         ageNanos[0] = 3000 * MILLI;
         assertThat(megabytesPerSecondOver(20)).isLessThan(LARGE_MOVE_BYTES / 150e6 / 3);
+    }
+
+    @Test
+    void aCopyEndsOnTimeThoughEventsAreOftenALittleLate() {
+        transfer(false);
+        fetchInAQueue(() -> onAndOff(100 * MILLI));
+        tickFor(20, LARGE_MOVE_BYTES);
+        assertThat(movedBytes / 20e6).as("MB/s while it can still catch up").isLessThan(5);
+
+        assertThat(moveUntil(LARGE_MOVE_BYTES) / 1e9).isLessThan(155);
+    }
+
+    @Test
+    void aCopyThatWouldEndLateStillYieldsToEventsThatAreBehind() {
+        transfer(false);
+        fetchInAQueue(() -> onAndOff(200 * MILLI));
+
+        assertThat(moveUntil(LARGE_MOVE_BYTES / 6) / 1e9)
+                .as("at a third of its pace")
+                .isGreaterThan(75);
     }
 
     @Test
@@ -308,6 +328,10 @@ class MigrationThrottleTest {
         pacer.onFetched(ANSWER, true);
         pacer.onEventWaiting(ageNanos.getAsLong());
         loop.schedule(10 * MILLI, () -> fetchInAQueue(ageNanos));
+    }
+
+    private long onAndOff(long ageNanos) {
+        return loop.nanos() / (500 * MILLI) % 8 == 0 ? 0 : ageNanos;
     }
 
     private void serveMisses() {
