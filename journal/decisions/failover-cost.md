@@ -20,7 +20,17 @@ A scope in the journal could be lost with the very commit that widened it, so it
 It is therefore derived from plans, and widened only once in a job's life for each output. Publishing anyway after a timeout could repeat a result in silence.
 
 Our first version widened it only when a result fell outside. That was wrong: early terms own many partitions, so the first such result could come much later. In `LEDGER` seed 28 it came with no controller, and waited.
-A worker now reports an output at the first result under another key. Only that very first result can still wait.
+A worker now reports an output at the first result under another key. Only that very first result could still wait.
+
+Even that broke a released promise, that results flow with no controller.
+
+| how to do without one | |
+| --- | --- |
+| Widen the scope in the journal | Left. If Kafka loses that commit, results repeat in silence |
+| Publish after a time with no leader, and ask everything about a term that was not heard lately | Left. It rests on clocks, and a whole restart would again ask 307,200 questions |
+| **Leave a note in the store, and then check the fence** | Chosen. After an election a failover makes two listings. The result waits half a second, or longer if the store is away too |
+
+`tails.pml` shows that the closer's look and the check of the fence are both needed.
 
 A job with several stages, or one that changes keys, has those topics wholly in every scope. It gains only the shared requests there.
 

@@ -4,6 +4,8 @@ mtype = {
     askTheOutput,      // without it: noRepeat
     awaitLastBatches,  // without it: noRepeat
     keepToScope,       // without it: noRepeat
+    readTheNote,       // without it: noRepeat
+    commitAfterNote,   // without it: noRepeat
     fenceTheProducer,  // without it: noRepeat
     holdUntilChecked,  // without it: noRepeat
     findOwnLastCommit, // without it: noRepeat
@@ -38,6 +40,9 @@ bool oldBroker;
 // Whether the control log has the output in the term's scope. A closer asks no other partition.
 bool inScope;
 
+// Whether the store has a note that widens the scope, and whether the term goes by it.
+bool noted, widened;
+
 // The closer. It has found so many commits before its fence.
 byte kept;
 bool fenced, mustAsk, mustWait, mustAskAgain, ended, reported, finished;
@@ -61,13 +66,15 @@ end:
         record[length] = counted + 1;
         epochAt[length] = epoch;
         if
-        :: length == expected && followsOwnCommit -> counted++; expected++; sent = (inScope || !has(keepToScope) -> counted : sent)
+        :: length == expected && followsOwnCommit -> counted++; expected++; widened = noted; sent = (inScope || widened || !has(keepToScope) -> counted : sent)
         :: else -> working = false
         fi;
         length++
     }
     // The term asks for a wider scope, and is told once that is logged. One that is fenced is told nothing.
     :: d_step { working && !inScope && !fenced -> inScope = true; sent = counted }
+    // With no controller it leaves a note, which it can do although it is fenced.
+    :: d_step { working && !inScope && !noted -> noted = true; sent = (has(commitAfterNote) -> sent : counted) }
     :: d_step { !dead && faults > 0 -> faults--; dead = true; working = false; sent = output }
     :: d_step { !dead && faults > 0 && sent > output -> faults--; dead = true; working = false; stray = true }
     od
@@ -108,7 +115,7 @@ end:
         reported = kept < length;
         mustWait = epoch - epochAt[kept - 1] > 1 && has(awaitLastBatches);
         // If the leader that took the last commit also takes the fence, no output is asked at all.
-        mustAsk = inScope && (epoch != epochAt[kept - 1] || (oldBroker && has(doubtOldBrokers)));
+        mustAsk = (inScope || (noted && has(readTheNote))) && (epoch != epochAt[kept - 1] || (oldBroker && has(doubtOldBrokers)));
         mustAskAgain = mustAsk && has(askAgain);
         record[length] = FENCE;
         length++;

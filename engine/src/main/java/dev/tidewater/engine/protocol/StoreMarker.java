@@ -1,6 +1,8 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.wire.Field;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -48,5 +50,12 @@ public record StoreMarker(
     /** Whether a store with these objects is the one that this marker was written to. */
     public boolean isMetBy(Collection<String> names) {
         return names.stream().flatMap(name -> parse(name).stream()).anyMatch(found -> found.isAtLeast(this));
+    }
+
+    /** Fails unless the store has this marker or a later one. It blocks. */
+    public void requireIn(ObjectStore store) throws IOException {
+        if (!isMetBy(store.list(prefix()))) {
+            throw new IOException("the store " + store.location() + " is not the job's");
+        }
     }
 }

@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.Weather;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -69,9 +70,37 @@ class OutputScopeTest extends StagedCounts {
     }
 
     @Test
-    void theFirstResultForAnotherPartitionWaitsForTheControllerAndSoIsNotRepeated() {
+    void theFirstResultForAnotherPartitionNeedsNoControllerAndItsLostCommitIsFound() {
         List<Long> kept = stopTheControllers();
         emit(0, 1);
+        assertThat(resultsIn(1)).isOne();
+
+        restartAllWithJournalsCutBackTo(kept);
+
+        assertThat(resultsIn(1)).isOne();
+        assertThat(problems()).anyMatch(problem -> problem.contains("counts has 1 of their records"));
+    }
+
+    @Test
+    void itIsAlsoFoundIfTheStoreFailsDuringTheFailover() {
+        List<Long> kept = stopTheControllers();
+        emit(0, 1);
+        Runnable mendTheStore = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+
+        restartAllWithJournalsCutBackTo(kept);
+        mendTheStore.run();
+        pass(30);
+
+        assertThat(resultsIn(1)).isOne();
+        assertThat(problems()).anyMatch(problem -> problem.contains("counts has 1 of their records"));
+    }
+
+    @Test
+    void withNoStoreEitherItWaitsAndSoIsNotRepeated() {
+        List<Long> kept = stopTheControllers();
+        Runnable mendTheStore = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        emit(0, 1);
+        mendTheStore.run();
 
         restartAllWithJournalsCutBackTo(kept);
 

@@ -114,8 +114,6 @@ final class TailCheck {
     void start(int elections, boolean isWorkerGone, LastBatches.Fences fences) {
         ControlState state = context.state();
         afterAnElection = elections != 0;
-        PartitionSet scope = state.outputs().scopes().of(admission.term(), state.layout());
-        unanswered.keySet().removeIf(partition -> !scope.contains(partition));
         if (state.tails().isAccepted(admission.term())
                 || state.tails().awaitsAcceptance(admission.term())
                 || state.tenuresOf(admission.term()).allMatch(EpochState::isClosed)) {
@@ -126,9 +124,20 @@ final class TailCheck {
             // The leader that took the last commit also took the fence, so nothing between them can be lost.
             unanswered.clear();
         }
+        Consumer<PartitionSet> begin = scope -> beginWithin(scope, elections > 1 && !isWorkerGone, fences);
+        PartitionSet logged = state.outputs().scopes().of(admission.term(), state.layout());
+        if (unanswered.keySet().stream().allMatch(logged::contains)) {
+            begin.accept(logged);
+        } else {
+            ScatteredOutputs.findScope(context, admission.term(), begin);
+        }
+    }
+
+    private void beginWithin(PartitionSet scope, boolean batchesMayArrive, LastBatches.Fences fences) {
+        unanswered.keySet().removeIf(partition -> !scope.contains(partition));
         if (unanswered.isEmpty()) {
             conclude();
-        } else if (elections > 1 && !commitsAreMissing && !isWorkerGone) {
+        } else if (batchesMayArrive && !commitsAreMissing) {
             lastBatches = Optional.of(LastBatches.await(context, admission, fences, this::askAll));
         } else {
             askAll();

@@ -97,7 +97,7 @@ public final class TermOutputs {
         this.unsent = new UnsentOutputs(publisher, inherited, host.restateNow());
         this.lateFloors = new LateFloors(watch, publisher, ports.witness(), host.restateNow());
         this.settledFloors = new SettledFloors(draft, ports.loop().nanos());
-        this.scope = new OutputScope(ports.witness(), host.reportSoon(), publisher::onHoldsNarrowed);
+        this.scope = new OutputScope(context, host.fenceCheck(), host.reportSoon(), publisher::onHoldsNarrowed);
         this.releases = new Releases(context, ranges, publisher, inherited, this::mayLeaveOutputs, host.reportSoon());
         this.backpressure = new OutputBackpressure(publisher, draft, commitSize, ports.witness());
         draft.learnFullPartitionsFrom(backpressure::isFull);
