@@ -53,6 +53,10 @@ public interface Engine {
     /** Takes a worker away without warning, disk and all, and returns its name. In a move, it takes a source. */
     String fail(Failure failure) throws InterruptedException;
 
+    default Operations operations() {
+        throw new BenchException("this engine has no savepoints that the benchmark can take; leave out --engine");
+    }
+
     /** How far the last rescale or failure has been dealt with. Called up to ten times a second. */
     Progress progress() throws InterruptedException;
 

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives Tidewater as an operator would: the launcher to start and stop it, and HTTP for the rest. */
-final class Tidewater implements Engine {
+final class Tidewater implements Engine, Operations {
+    private static final String CLUSTER_FILE = "cluster.json";
     private static final int RESCALE_ATTEMPTS = 4;
     private static final List<Map.Entry<String, String>> COUNTER_LABELS = List.of(
             Map.entry("moved_bytes", Progress.MOVED_BYTES),
@@ -46,11 +48,14 @@ final class Tidewater implements Engine {
     private @Nullable Status status;
     private List<Worker> beforeRescale = List.of();
     private Credentials credentials = Credentials.NONE;
+    private Map<String, Long> countersOfEarlierJobs = Map.of();
+    private Path directory;
     private int wantedWorkers;
     private long plan;
 
     Tidewater(EngineSpec spec) {
         this.spec = spec;
+        this.directory = spec.directory();
     }
 
     @Override
@@ -60,16 +65,17 @@ final class Tidewater implements Engine {
             startRemote(workers);
             return;
         }
-        try {
-            URI url = up(workers, spares);
-            if (spec.secure()) {
-                credentials = Credentials.read(secrets(), spec.directory().resolve("kafka.properties"));
-            }
-            api = new TidewaterApi(url, credentials);
-            refresh();
-        } catch (IOException e) {
-            throw new BenchException("cannot get the job's status: " + e, e);
+        List<String> origin = new ArrayList<>(List.of("--unflushed"));
+        spec.bootstrap().ifPresent(bootstrap -> origin.addAll(List.of("--bootstrap=" + bootstrap, "--create-input")));
+        if (spec.job().history().isPresent()) {
+            origin.addAll(importHistory());
+        } else {
+            spec.store().ifPresent(_ -> origin.add(store()));
         }
+        if (spec.secure()) {
+            run(List.of(spec.launcher().toString(), "certs", secrets().toString()));
+        }
+        up(workers, spares, origin);
     }
 
     @Override
@@ -156,19 +162,84 @@ final class Tidewater implements Engine {
 
     @Override
     public String fail(Failure failure) throws InterruptedException {
+        Worker victim = chooseVictim();
+        Processes.fail(processOf(victim), failure);
+        return discard(victim);
+    }
+
+    @Override
+    public Operations operations() {
+        return this;
+    }
+
+    @Override
+    public Path directory() {
+        return spec.directory();
+    }
+
+    @Override
+    public void terminateWorker() throws InterruptedException {
+        Worker victim = chooseVictim();
+        processOf(victim).destroy();
+        while (Processes.running(processOf(victim))) {
+            Thread.sleep(20);
+        }
+        discard(victim);
+    }
+
+    @Override
+    public String takeSavepoint(boolean stop) throws InterruptedException {
+        List<String> take = command("savepoint", "take", "--json");
+        if (stop) {
+            take.add("--stop");
+        }
+        String remarksAndJson = run(take);
+        try {
+            return TidewaterApi.JSON
+                    .readTree(remarksAndJson.substring(remarksAndJson.indexOf('{')))
+                    .path("id")
+                    .asText();
+        } catch (IOException e) {
+            throw new BenchException("cannot read the savepoint's id: " + e, e);
+        }
+    }
+
+    @Override
+    public void restore(String savepoint) throws InterruptedException {
+        List<String> origin =
+                List.of("--name=restored", "--bootstrap=" + bootstrap(), store(), "--from-savepoint=" + savepoint);
+        for (Worker worker : status().everyone()) {
+            Processes.fail(processOf(worker), Failure.KILLED);
+            discard(worker);
+        }
+        countersOfEarlierJobs = counters();
+        Stream.of(ids, failed, readyTerms, processes.keySet(), countersByTerm.keySet())
+                .forEach(Set::clear);
+        directory = spec.directory().resolve("restored");
+        plan = 0;
+        up(wantedWorkers, 0, origin);
+    }
+
+    private Worker chooseVictim() {
         Map<String, Long> bytesNow = new HashMap<>();
         status().active().forEach(worker -> bytesNow.put(worker.id(), worker.bytes()));
         // The worst one to lose: the source of most of a move, or else the owner of most state.
-        Worker victim = status().plan().finished() || beforeRescale.isEmpty()
+        return status().plan().finished() || beforeRescale.isEmpty()
                 ? Collections.max(status().active(), Comparator.comparingLong(Worker::bytes))
                 : Collections.max(
                         beforeRescale,
                         Comparator.comparingLong(worker -> worker.bytes() - bytesNow.getOrDefault(worker.id(), 0L)));
+    }
+
+    private ProcessHandle processOf(Worker victim) {
         ProcessHandle process = processes.get(victim.id());
         if (process == null) {
             throw new BenchException("the bench fails only workers that it started; leave out --url");
         }
-        Processes.fail(process, failure);
+        return process;
+    }
+
+    private String discard(Worker victim) throws InterruptedException {
         failed.add(victim.id());
         Processes.deleteTree(Path.of(victim.dir()));
         return victim.id();
@@ -250,8 +321,12 @@ final class Tidewater implements Engine {
             child.destroy();
             child.onExit().join();
         }
-        if (Files.exists(clusterFile())) {
-            run(command("down"));
+        // A restored job goes first, since the broker is the first cluster's.
+        for (Path each : new LinkedHashSet<>(List.of(directory, spec.directory()))) {
+            directory = each;
+            if (Files.exists(each.resolve(CLUSTER_FILE))) {
+                run(command("down"));
+            }
         }
     }
 
@@ -273,41 +348,47 @@ final class Tidewater implements Engine {
                 api(), "the job to run", now -> now.running() && now.plan().finished());
     }
 
-    private URI up(int workers, int spares) throws IOException, InterruptedException {
+    /** @param origin the options that say where the job's input and state come from */
+    private void up(int workers, int spares, List<String> origin) throws InterruptedException {
         List<String> up = command("up", "--workers=" + workers, "--spares=" + spares);
         up.addAll(spec.job().options());
         up.add("--partitions=" + spec.partitions());
-        up.add("--unflushed");
-        spec.bootstrap().ifPresent(bootstrap -> up.addAll(List.of("--bootstrap=" + bootstrap, "--create-input")));
-        if (spec.job().history().isPresent()) {
-            up.addAll(importHistory());
-        } else {
-            spec.store().ifPresent(store -> up.add("--store=" + store));
-        }
+        up.addAll(origin);
         spec.workerHeap().ifPresent(heap -> up.add("--worker-heap=" + heap));
         spec.settings().forEach(setting -> up.add("--set=" + setting));
         spec.workerJvmOptions().forEach(option -> up.add("--worker-jvm-option=" + option));
         if (spec.secure()) {
-            run(List.of(spec.launcher().toString(), "certs", secrets().toString()));
             up.add("--secrets=" + secrets());
         }
         run(up);
         String json = run(command("status", "--json"));
-        return URI.create(TidewaterApi.JSON.readValue(json, Status.class).http());
+        try {
+            if (spec.secure()) {
+                credentials = Credentials.read(secrets(), spec.directory().resolve("kafka.properties"));
+            }
+            api = new TidewaterApi(
+                    URI.create(TidewaterApi.JSON.readValue(json, Status.class).http()), credentials);
+            refresh();
+        } catch (IOException e) {
+            throw new BenchException("cannot get the job's status: " + e, e);
+        }
+    }
+
+    private String store() {
+        return "--store="
+                + spec.store().orElse(spec.directory().resolve("store").toString());
     }
 
     /** Returns the options that start a job from it. */
-    private List<String> importHistory() throws IOException, InterruptedException {
-        String store = "--store="
-                + spec.store().orElse(spec.directory().resolve("store").toString());
-        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store));
+    private List<String> importHistory() throws InterruptedException {
+        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store()));
         command.addAll(spec.job().importOptions());
         command.add("--partitions=" + spec.partitions());
-        command.add("--scratch=" + Files.createDirectories(spec.directory()));
+        command.add("--scratch=" + spec.directory());
         String id = "history-" + UUID.randomUUID();
         command.add("--id=" + id);
         run(command);
-        return List.of(store, "--from-savepoint=" + id, "--skip-savepoint-check");
+        return List.of(store(), "--from-savepoint=" + id, "--skip-savepoint-check");
     }
 
     private void refresh() throws IOException, InterruptedException {
@@ -330,7 +411,7 @@ final class Tidewater implements Engine {
     }
 
     private Map<String, Long> counters() {
-        Map<String, Long> totals = new LinkedHashMap<>();
+        Map<String, Long> totals = new LinkedHashMap<>(countersOfEarlierJobs);
         for (Map.Entry<String, String> label : COUNTER_LABELS) {
             countersByTerm
                     .values()
@@ -347,7 +428,7 @@ final class Tidewater implements Engine {
     private List<String> command(String... words) {
         List<String> command = new ArrayList<>(List.of(spec.launcher().toString()));
         command.addAll(List.of(words));
-        command.add("--dir=" + spec.directory());
+        command.add("--dir=" + directory);
         return command;
     }
 
@@ -356,7 +437,7 @@ final class Tidewater implements Engine {
     }
 
     private Path clusterFile() {
-        return spec.directory().resolve("cluster.json");
+        return spec.directory().resolve(CLUSTER_FILE);
     }
 
     private TidewaterApi api() {

@@ -32,6 +32,7 @@ public final class Commands {
                         new QuarterHour(),
                         new BillingRun(),
                         new Aged(),
+                        new Upkeep(),
                         new Moves(),
                         new Moves.Small(),
                         new Moves.Share(),

@@ -159,6 +159,10 @@ final class Run {
         observer.await("released workers to exit", () -> engine.lacksWorkers(than), () -> 0);
     }
 
+    void awaitAnswersBeyond(long answered) throws InterruptedException {
+        observer.await("results to flow", () -> load.answered() > answered, () -> 0);
+    }
+
     void awaitHealth() throws InterruptedException {
         observer.await("the job to have no problem", () -> progress().problems().isEmpty(), () -> 0);
     }
