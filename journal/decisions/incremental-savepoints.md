@@ -38,6 +38,3 @@ Four quarter hours passed on a fast clock between savepoints. All 673,704 answer
 
 Aged state changes in bursts. `AgingRange 1000 3360 700000 5760` runs the real compactor over 60 days of one range's entries. An hour replaces 0.8% of its bytes
 on average, but **62% in the worst hour**. So 5% holds on average, and not for every range in every hour.
-
-## Not built
-A restore onto another number of partitions is still rewritten by the controller alone.

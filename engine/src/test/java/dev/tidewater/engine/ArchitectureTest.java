@@ -80,8 +80,9 @@ class ArchitectureTest {
 
     @ParameterizedTest
     @CsvSource({
-        "worker, time journal protocol storage port keyspace wire",
-        "controller, time journal protocol storage port keyspace wire",
+        "worker, repartition time journal protocol storage port keyspace wire",
+        "controller, repartition time journal protocol storage port keyspace wire",
+        "repartition, time protocol storage port keyspace wire",
         "time, protocol storage port keyspace wire",
         "journal, protocol storage port keyspace wire",
         "protocol, storage port keyspace wire",

@@ -13,6 +13,7 @@ import dev.tidewater.engine.controller.log.StandbyRoster;
 import dev.tidewater.engine.controller.log.UnansweredWorkers;
 import dev.tidewater.engine.controller.log.UnreachedPartitions;
 import dev.tidewater.engine.controller.membership.ControllerPoll;
+import dev.tidewater.engine.controller.savepoints.Applicants;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
 import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
@@ -62,6 +63,7 @@ public final class Controller {
     private final UnansweredWorkers unanswered;
     private final UnreachedPartitions unreached;
     private final StandbyRoster roster;
+    private final Applicants applicants;
     private Consumer<Boolean> onVetted = _ -> {};
     private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
     private Orders orders = Orders.NONE;
@@ -96,6 +98,7 @@ public final class Controller {
         this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, topics.job());
         this.unreached = new UnreachedPartitions(ports, settings);
         this.roster = new StandbyRoster(ports, settings);
+        this.applicants = new Applicants(ports.loop(), settings, topics.job());
         this.obstacle = new Obstacle(ports.loop());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers).knowing(job);
     }
@@ -189,6 +192,7 @@ public final class Controller {
             public void onNotice(Message.Notice notice) {
                 unanswered.onNotice(notice);
                 roster.onNotice(notice);
+                applicants.onNotice(notice);
             }
 
             @Override
@@ -293,6 +297,7 @@ public final class Controller {
                     orders,
                     levels.wanted(),
                     scaling.followGrowth(),
+                    applicants,
                     this::waitBecause,
                     () -> Restoration.claim(
                             context,

@@ -4,9 +4,11 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.savepoints.Applicants;
 import dev.tidewater.engine.controller.savepoints.KeptHomes;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
+import dev.tidewater.engine.controller.savepoints.SharedRewrite;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.InputSurvey;
 import dev.tidewater.engine.controller.storage.Site;
@@ -36,6 +38,7 @@ final class Creation {
             Orders orders,
             int featureLevel,
             boolean followsGrowth,
+            Applicants applicants,
             Consumer<String> onWaiting,
             Runnable then) {
         if (context.state().isCreated()) {
@@ -56,6 +59,7 @@ final class Creation {
                         orders.starts(),
                         new KeptHomes(context.job(), found.layout(), found.extents(), followsGrowth),
                         probe,
+                        new SharedRewrite.Crew(applicants, onWaiting),
                         then);
                 return;
             }

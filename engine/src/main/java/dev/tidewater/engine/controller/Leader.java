@@ -280,6 +280,7 @@ final class Leader implements RpcEndpoint.Handler {
                     Request.Read _,
                     Request.Cut _,
                     Request.Resume _,
+                    Request.Rewrite _,
                     Request.CopyParts _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
         }
     }

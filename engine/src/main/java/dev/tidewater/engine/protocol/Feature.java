@@ -63,6 +63,9 @@ public enum Feature {
     /** A savepoint keeps its ranges' layers as they are, and shares their files with the job's other savepoints. */
     INCREMENTAL_SAVEPOINTS(1),
 
+    /** Workers rewrite a savepoint's state for another number of partitions. */
+    SHARED_REWRITES(1),
+
     /** A handover names the keys that were changed since earlier owners froze their copies. */
     WRITTEN_KEYS(1),
 

@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -134,6 +135,21 @@ public sealed interface Request {
             @Field(2) List<Checkpoint> parts,
             @Field(value = 370, optional = true) boolean incremental,
             @Field(371) List<SstFile> pooled)
+            implements Request {}
+
+    /**
+     * Controller to a worker that waits to join. Answered with {@link Response.Rewritten}, and repeated until that is done.
+     *
+     * @param nonce of the worker's application
+     * @param attempt its files are numbered from here on
+     * @param piece left out once the worker has answered
+     */
+    @Case(840)
+    record Rewrite(
+            @Field(1) long nonce,
+            @Field(2) String instance,
+            @Field(3) long attempt,
+            @Field(4) Optional<RewritePiece> piece)
             implements Request {}
 
     /** Requests to the controller. */

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
@@ -93,6 +94,9 @@ public sealed interface Response {
     @Case(13)
     record PartsCopied(
             @Field(1) List<Checkpoint> copies, @Field(2) Optional<String> problem) implements Response {}
+
+    @Case(840)
+    record Rewritten(@Field(1) boolean isDone, @Field(2) List<RewritePiece.Layers> written) implements Response {}
 
     /** The job's latest savepoints, oldest first. */
     @Case(14)

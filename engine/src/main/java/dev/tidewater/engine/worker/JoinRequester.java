@@ -5,14 +5,18 @@ import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.repartition.PieceRewriter;
 import dev.tidewater.engine.storage.schema.CodecExample;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Asks to join until it is admitted or refused. Its nonce keeps it from taking up a term that an earlier life has used. */
 final class JoinRequester implements RpcEndpoint.Handler {
@@ -35,6 +39,7 @@ final class JoinRequester implements RpcEndpoint.Handler {
     private final Optional<Message.Died> death;
     private final StateCompatibilityProbe trial;
     private final StateCompatibilityProbe.Progress tried = new StateCompatibilityProbe.Progress();
+    private final PieceRewriter rewriter;
     private final Outcome outcome;
     private Message.Join join;
     private long nextTrialNanos;
@@ -49,6 +54,7 @@ final class JoinRequester implements RpcEndpoint.Handler {
             Message.Join join,
             Optional<Message.Died> death,
             StateCompatibilityProbe trial,
+            PieceRewriter rewriter,
             Outcome outcome) {
         this.life = life;
         this.loop = life.ports().loop();
@@ -60,6 +66,7 @@ final class JoinRequester implements RpcEndpoint.Handler {
         this.join = join;
         this.death = death;
         this.trial = trial;
+        this.rewriter = rewriter;
         this.outcome = outcome;
         this.nextTrialNanos = loop.nanos();
     }
@@ -88,11 +95,13 @@ final class JoinRequester implements RpcEndpoint.Handler {
             case Message.Assignment assignment
             when assignment.admission().nonce() == join.nonce() -> {
                 over = true;
+                rewriter.close();
                 outcome.onAdmitted(assignment, guard);
             }
             case Message.Unfit(long nonce, String reason)
             when nonce == join.nonce() -> {
                 over = true;
+                rewriter.close();
                 life.end();
                 outcome.onRefused(reason);
             }
@@ -107,6 +116,15 @@ final class JoinRequester implements RpcEndpoint.Handler {
             case Message.Challenge(long nonce, StoreChallenge challenge)
             when nonce == join.nonce() -> guard.expect(challenge);
             default -> {}
+        }
+    }
+
+    @Override
+    public void onRequest(Request request, Consumer<Response> reply) {
+        if (request instanceof Request.Rewrite rewrite && rewrite.nonce() == join.nonce() && !over) {
+            rewriter.serve(rewrite, reply);
+        } else {
+            RpcEndpoint.Handler.super.onRequest(request, reply);
         }
     }
 

@@ -21,6 +21,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.repartition.PieceRewriter;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.schema.AbandonedTimers;
 import dev.tidewater.engine.storage.schema.Code;
@@ -324,6 +325,7 @@ public final class Worker {
                         trace.lastCall(code.build())
                                 .map(call -> new Message.Died(trace.nonce(), call, Optional.empty())),
                         new StateCompatibilityProbe(ports, settings, topics, job, untried),
+                        new PieceRewriter(life.ports(), settings, job),
                         outcome)
                 .apply();
     }

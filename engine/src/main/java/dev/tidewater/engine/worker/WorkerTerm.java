@@ -322,7 +322,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.Cut cut -> cuts.serve(cut, reply);
             case Request.Resume resume -> reply.accept(cuts.resume(resume));
             case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));
-            case Request.OfController _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
+            case Request.OfController _, Request.Rewrite _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
         }
     }
 

@@ -279,7 +279,13 @@ public final class LocalCluster {
                 if (obstacle.contains(Client.REFUSES)) {
                     throw new ProblemException(obstacle, e);
                 }
-                if (obstacle.contains(Client.PREPARES_TABLE)) {
+                if (obstacle.contains(Client.MOVES_STATE)) {
+                    long alive = starter.record().alive().stream()
+                            .filter(member -> member.is(Member.WORKER))
+                            .count();
+                    starter.startWorkers(blueprint.workers() + blueprint.spares() - (int) alive);
+                }
+                if (obstacle.contains(Client.PREPARES_TABLE) || obstacle.contains(Client.MOVES_STATE)) {
                     poll = new Poll(START_PATIENCE);
                 }
             }

@@ -49,10 +49,26 @@ public record LeaderContext(
 
     public <T extends Response> void ask(
             Address worker, Request request, Class<T> answer, Duration timeout, Consumer<Result<T>> then) {
+        call(worker, state.layout().instance(), request, answer, timeout, then);
+    }
+
+    /** Calls a worker that has not been admitted. */
+    public <T extends Response> void askApplicant(
+            Address worker, Request request, Class<T> answer, Consumer<Result<T>> then) {
+        call(worker, "", request, answer, settings.failureTimeout(), then);
+    }
+
+    private <T extends Response> void call(
+            Address worker,
+            String instance,
+            Request request,
+            Class<T> answer,
+            Duration timeout,
+            Consumer<Result<T>> then) {
         // The exchange outlives this leader, whose loop does not.
         exchange.call(
                 worker,
-                state.layout().instance(),
+                instance,
                 request,
                 answer,
                 timeout,

@@ -30,7 +30,6 @@ import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.storage.schema.Vouching;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -76,6 +75,7 @@ public final class Restoration {
             InputStarts starts,
             KeptHomes present,
             InputProbe probe,
+            SharedRewrite.Crew crew,
             Runnable then) {
         Ports ports = context.ports();
         Consumer<String> refuse = why ->
@@ -108,6 +108,7 @@ public final class Restoration {
                                                     savepoint,
                                                     present.keepingThoseOf(savepoint),
                                                     probe,
+                                                    crew,
                                                     refuse,
                                                     then));
                         });
@@ -121,6 +122,7 @@ public final class Restoration {
             Savepoint savepoint,
             KeptHomes homes,
             InputProbe probe,
+            SharedRewrite.Crew crew,
             Consumer<String> refuse,
             Runnable then) {
         JobTopology layout = homes.layout();
@@ -140,7 +142,7 @@ public final class Restoration {
                 prepared -> finish.accept(found, prepared));
         BiConsumer<Integer, String> onUnread = (stage, why) -> homes.keepingToo(savepoint, stage)
                 .ifPresentOrElse(
-                        more -> place(context, site, origin, starts, savepoint, more, probe, refuse, then),
+                        more -> place(context, site, origin, starts, savepoint, more, probe, crew, refuse, then),
                         () -> refuse.accept(why));
         MirrorOffsets.findAll(
                 context,
@@ -157,6 +159,7 @@ public final class Restoration {
                         layout,
                         extents,
                         new Repeats(context, site, layout),
+                        crew,
                         refuse,
                         onUnread,
                         begin));
@@ -256,9 +259,8 @@ public final class Restoration {
                 .flatMap(start -> start.layers().stream())
                 .anyMatch(layer -> id.owns(layer.run()));
         Tasks.Task<Optional<String>> task = () -> {
-            if (marker.isPresent()
-                    && !marker.get().isMetBy(ports.store().list(marker.get().prefix()))) {
-                throw new IOException("the store " + ports.store().location() + " is not the job's");
+            if (marker.isPresent()) {
+                marker.get().requireIn(ports.store());
             }
             Catalog catalog = new Catalog(ports.store());
             if (!readsIt && catalog.find(id).flatMap(Catalog.Entry::manifest).isEmpty()) {

@@ -16,9 +16,11 @@ import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
+import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.SavedPositions;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.SstViews;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -216,6 +218,12 @@ final class StageStart {
         return savedParts().flatMap(part -> part.layers().stream()).toList();
     }
 
+    List<RewritePiece.Layers> layersByPart() {
+        return savedParts()
+                .map(part -> new RewritePiece.Layers(savepoint.placeOf(part).partition(), part.layers()))
+                .toList();
+    }
+
     /** The stage's parts as they were saved, which is right only if it has as many partitions as it had. */
     List<Checkpoint> keptParts() {
         if (mode == Mode.OTHER_TOPIC) {
@@ -279,10 +287,7 @@ final class StageStart {
                     || offset != offsetOf(partition, until)
                     || watermark != watermarkOf(partition, until)) {
                 Slice slice = new Slice(from, until);
-                List<SstView> within = layers.stream()
-                        .filter(layer -> layer.slice().overlaps(slice))
-                        .map(layer -> new SstView(layer.run(), layer.slice().intersect(slice)))
-                        .toList();
+                List<SstView> within = SstViews.within(slice, layers);
                 parts.add(new Checkpoint(
                                 new Epoch(0),
                                 rangeOf(partition, slice),
@@ -364,15 +369,19 @@ final class StageStart {
     }
 
     /** A partitioner takes a remainder, so a key's old and new partitions are equal modulo any divisor of both counts. */
+    int modulus() {
+        return BigInteger.valueOf(partitions())
+                .gcd(BigInteger.valueOf(saved.partitions()))
+                .intValue();
+    }
+
     private IntStream originsOf(int partition) {
         if (stage.partitioner() == Partitioner.NONE) {
             return (mode == Mode.RESUME || !isRepartitioned()) && partition < saved.partitions()
                     ? IntStream.of(partition)
                     : IntStream.range(0, saved.partitions());
         }
-        int step = BigInteger.valueOf(partitions())
-                .gcd(BigInteger.valueOf(saved.partitions()))
-                .intValue();
+        int step = modulus();
         return IntStream.iterate(partition % step, origin -> origin < saved.partitions(), origin -> origin + step);
     }
 

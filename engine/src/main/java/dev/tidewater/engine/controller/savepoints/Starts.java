@@ -3,7 +3,6 @@ package dev.tidewater.engine.controller.savepoints;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
-import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
@@ -15,15 +14,15 @@ import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -34,7 +33,6 @@ import org.slf4j.LoggerFactory;
 /** Works out the closed epochs that a job starts with from a savepoint. Every check comes before anything is written. */
 final class Starts {
     private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
-    private static final int MAX_REWRITE_ATTEMPTS = 20;
 
     /** @param skips for the control log, one for each stage that goes on without input that was lost */
     record Found(List<Checkpoint> parts, List<AppliedRemedy> skips, List<StageStart.Mode> modes) {
@@ -59,14 +57,13 @@ final class Starts {
     private final BiConsumer<Integer, String> onUnread;
     private final Consumer<Found> then;
     private final List<Checkpoint> parts = new ArrayList<>();
-
-    /** Is used by one task at a time. */
-    private final AtomicLong lastRun = new AtomicLong();
+    private final SharedRewrite.Crew crew;
 
     private Starts(
             LeaderContext context,
             Origin origin,
             JobTopology layout,
+            SharedRewrite.Crew crew,
             Consumer<String> refuse,
             BiConsumer<Integer, String> onUnread,
             Consumer<Found> then) {
@@ -74,6 +71,7 @@ final class Starts {
         this.context = context;
         this.origin = origin;
         this.layout = layout;
+        this.crew = crew;
         this.refuse = refuse;
         this.then = then;
     }
@@ -92,10 +90,11 @@ final class Starts {
             JobTopology layout,
             List<Log.Extent> extents,
             Repeats repeats,
+            SharedRewrite.Crew crew,
             Consumer<String> refuse,
             BiConsumer<Integer, String> onUnread,
             Consumer<Found> then) {
-        Starts starts = new Starts(context, origin, layout, refuse, onUnread, then);
+        Starts starts = new Starts(context, origin, layout, crew, refuse, onUnread, then);
         List<Stage<?, ?>> stages = context.job().stages();
         IntPredicate isOther = stage -> StageStart.isOtherTopic(
                 savepoint.inputs().get(stage), layout.inputs().get(stage));
@@ -215,11 +214,7 @@ final class Starts {
             if (context.state().chosenInstance().isEmpty()) {
                 context.decisions().decide(new ControlEvent.InstanceChosen(layout.instance()));
             }
-            // A deposed controller may still be uploading under the same instance.
-            lastRun.compareAndSet(0, context.ports().random().nextLong(1L << 59));
-            context.decisions()
-                    .whenDurable(
-                            () -> repartition(index, new Backoff(context.ports().loop()), MAX_REWRITE_ATTEMPTS));
+            context.decisions().whenDurable(() -> repartition(index));
         } else {
             parts.addAll(stages.get(index).keptParts());
             place(index + 1);
@@ -240,39 +235,34 @@ final class Starts {
         return skips;
     }
 
-    /** The runs are named as those of a term that has ended, so the collector deletes each once no range has it. */
-    private void repartition(int index, Backoff backoff, int attemptsLeft) {
-        Ports ports = context.ports();
+    private void repartition(int index) {
         StageStart stage = stages.get(index);
-        StateRepartitioner repartitioner = new StateRepartitioner(
-                ports,
-                context.settings().blockBytes(),
-                (int) Math.min(
-                        StateRepartitioner.BUFFER_BYTES, context.settings().snapshotJournalBytes()),
-                stage.stage().partitioner(),
+        List<RewritePiece> pieces = RewritePlan.of(
+                stage.stage().name(),
                 stage.partitions(),
-                () -> new SstName(layout.instance(), new Term(0), lastRun.incrementAndGet()).toString());
-        List<Checkpoint> saved = stage.savedParts().toList();
-        ports.tasks().submit(Tasks.Kind.LONG_MERGE, () -> repartitioner.rewrite(saved), result -> {
-            switch (result) {
-                case Result.Ok<List<List<SstView>>>(List<List<SstView>> layers) -> {
-                    for (int partition = 0; partition < layers.size(); partition++) {
-                        parts.addAll(stage.newParts(partition, layers.get(partition)));
-                    }
-                    place(index + 1);
+                stage.modulus(),
+                stage.layersByPart(),
+                context.settings().sstFileBytes() / 2);
+        new SharedRewrite(context, origin, layout, crew, result -> onRewritten(index, result)).start(pieces);
+    }
+
+    private void onRewritten(int index, Result<List<RewritePiece.Layers>> result) {
+        StageStart stage = stages.get(index);
+        switch (result) {
+            case Result.Ok<List<RewritePiece.Layers>>(List<RewritePiece.Layers> written) -> {
+                LOG.info("Moved the state of stage {}", stage.stage().name());
+                Map<Integer, List<SstView>> byPartition = new HashMap<>();
+                written.forEach(layers -> byPartition
+                        .computeIfAbsent(layers.partition(), _ -> new ArrayList<>())
+                        .addAll(layers.views()));
+                for (int partition = 0; partition < stage.partitions(); partition++) {
+                    parts.addAll(stage.newParts(partition, byPartition.getOrDefault(partition, List.of())));
                 }
-                case Result.Failed<List<List<SstView>>> failed
-                when attemptsLeft == 1 ->
-                    refuse.accept("its state could not be moved to the new partitions: " + failed.detail()
-                            + ". Check the store, and the room in this controller's temporary directory");
-                case Result.Failed<List<List<SstView>>> failed -> {
-                    LOG.warn(
-                            "Could not move the state of stage {}, and will start over: {}",
-                            stage.stage().name(),
-                            failed.detail());
-                    backoff.retry(failed.detail(), () -> repartition(index, backoff, attemptsLeft - 1));
-                }
+                place(index + 1);
             }
-        });
+            case Result.Failed<List<RewritePiece.Layers>> failed ->
+                refuse.accept("its state could not be moved to the new partitions: " + failed.detail()
+                        + ". Check the store, and the room in this controller's temporary directory");
+        }
     }
 }

@@ -45,6 +45,9 @@ public final class Client {
     /** In the answer of a controller that is at work on a table, for as long as the size of that takes. */
     public static final String PREPARES_TABLE = "is preparing the table";
 
+    /** Is in the answer of a controller while a savepoint is rewritten, which workers can help with. */
+    public static final String MOVES_STATE = "is moving the savepoint's state to other partitions";
+
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(20);
 

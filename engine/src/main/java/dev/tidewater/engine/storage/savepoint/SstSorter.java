@@ -66,6 +66,7 @@ public final class SstSorter implements AutoCloseable {
     private final ObjectStore store;
     private final SstFiles files;
     private final int bufferBytes;
+    private final Slice bounds;
     private final Supplier<String> runNames;
     private final Map<Integer, Map<ColumnFamily, Pile>> buckets = new TreeMap<>();
     private final Map<String, DraftDisk.Checked> localFiles = new LinkedHashMap<>();
@@ -73,6 +74,13 @@ public final class SstSorter implements AutoCloseable {
 
     /** @param runNames gives names that nobody else uses */
     public SstSorter(Disk disk, ObjectStore store, int blockBytes, int bufferBytes, Supplier<String> runNames) {
+        this(disk, store, blockBytes, bufferBytes, Slice.ALL, runNames);
+    }
+
+    /** The same for keys whose hashes are all within bounds, which its runs then say. */
+    public SstSorter(
+            Disk disk, ObjectStore store, int blockBytes, int bufferBytes, Slice bounds, Supplier<String> runNames) {
+        this.bounds = bounds;
         this.disk = new DraftDisk(disk, _ -> {});
         this.store = store;
         this.files = new SstFiles(this.disk, store, blockBytes, CACHE_BYTES);
@@ -187,9 +195,9 @@ public final class SstSorter implements AutoCloseable {
         pile.buffer = new ByteWriter(256);
         bufferedBytes -= pile.bufferedBytes;
         pile.bufferedBytes = 0;
-        Optional<SstFile> run = files.fold(newFile(), pile.family, Slice.ALL, groups);
+        Optional<SstFile> run = files.fold(newFile(), pile.family, bounds, groups);
         if (run.isPresent()) {
-            stack(pile, 0, new SstView(run.get(), Slice.ALL));
+            stack(pile, 0, SstView.of(run.get()));
         }
     }
 
@@ -211,9 +219,9 @@ public final class SstSorter implements AutoCloseable {
         if (newestFirst.size() == 1) {
             return newestFirst.getFirst();
         }
-        SstFile run = mergeWithin(Slice.ALL, newestFirst, newFile()).orElseThrow();
+        SstFile run = mergeWithin(bounds, newestFirst, newFile()).orElseThrow();
         deleteAll(newestFirst);
-        return new SstView(run, Slice.ALL);
+        return SstView.of(run);
     }
 
     private Optional<SstFile> mergeWithin(Slice slice, List<SstView> newestFirst, String name) throws IOException {
