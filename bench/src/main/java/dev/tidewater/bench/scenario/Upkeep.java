@@ -21,10 +21,20 @@ import picocli.CommandLine.Option;
         name = "upkeep",
         description = "One worker with 10 GB: hourly savepoints, SIGTERM, a kill in a billing run, and a restore.")
 final class Upkeep extends Scenario {
+    enum Step {
+        SAVEPOINTS,
+        SIGTERM,
+        KILL,
+        RESTORE
+    }
+
     private static final Duration BILLING = Duration.ofSeconds(20);
 
     @Option(names = "--bills-per-second", defaultValue = "200", description = "On top of the live traffic.")
     int billsPerSecond;
+
+    @Option(names = "--steps", split = ",", defaultValue = "savepoints,sigterm,kill,restore", description = "In order.")
+    List<Step> steps = List.of();
 
     @Override
     Map<String, String> defaults() {
@@ -49,13 +59,26 @@ final class Upkeep extends Scenario {
 
     @Override
     int neededSpares() {
-        return 2;
+        return (int) steps.stream()
+                .filter(step -> step == Step.SIGTERM || step == Step.KILL)
+                .count();
     }
 
     @Override
     void play(Run run) throws InterruptedException {
         Operations operations = run.engine().operations();
         run.settleIn();
+        for (Step step : steps) {
+            switch (step) {
+                case SAVEPOINTS -> saveTwice(run, operations);
+                case SIGTERM -> terminate(run, operations);
+                case KILL -> killWhileBilling(run);
+                case RESTORE -> run.disturb("stop and restore", Kind.FAILOVER, () -> restore(run, operations));
+            }
+        }
+    }
+
+    private void saveTwice(Run run, Operations operations) throws InterruptedException {
         save(run, operations, "the first savepoint");
         run.announce("An hour on a fast clock");
         for (int quarter = 0; quarter < 4; quarter++) {
@@ -63,17 +86,22 @@ final class Upkeep extends Scenario {
             run.watch("a quarter hour", Kind.WARM_UP, Duration.ofSeconds(options.meters / options.rate + 1L));
         }
         save(run, operations, "a savepoint an hour later");
+    }
+
+    private static void terminate(Run run, Operations operations) throws InterruptedException {
         run.disturb("SIGTERM", Kind.FAILOVER, () -> {
             double seconds = secondsOf(operations::terminateWorker);
             run.note(format("after SIGTERM the worker was gone in %.1f s", seconds));
         });
+    }
+
+    private void killWhileBilling(Run run) throws InterruptedException {
         int bills = Math.toIntExact(billsPerSecond * BILLING.toSeconds());
         run.load().give(new Cue.Sweep(bills, true, run.nextMicros(), BILLING.toMillis()));
         run.watch("a billing run", Kind.CONTROL, BILLING.dividedBy(4));
         // Events of the last second before the kill wait for it too.
         run.watch("rest", Kind.WARM_UP, Duration.ofSeconds(1));
         run.disturb("kill in a billing run", Kind.FAILOVER, () -> run.engine().fail(Engine.Failure.KILLED));
-        run.disturb("stop and restore", Kind.FAILOVER, () -> restore(run, operations));
     }
 
     private static void save(Run run, Operations operations, String name) throws InterruptedException {
