@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -525,18 +527,25 @@ class StoredStateTest extends StagedCounts {
         assertThat(refusals).anyMatch(why -> why.contains("cannot tell which") && why.contains("new name"));
     }
 
-    @Test
-    void whatAControllerUploadedBeforeItDiedInARepartitioningIsCollected() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatANodeUploadedBeforeItDiedInARepartitioningIsCollected(boolean workersHelp) throws IOException {
         Savepoint savepoint = save();
         endTheJob();
         cluster.kafka().grow(INPUT, 2);
         List<String> orphans = new ArrayList<>();
-        cluster.tap((machine, ports) -> cluster.controllers().contains(machine)
+        List<Machine> workers = cluster.workers();
+        List<Machine> uploaders = workersHelp ? workers : cluster.controllers();
+        cluster.tap((machine, ports) -> uploaders.contains(machine)
                 ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans))
                 : ports);
+        if (!workersHelp) {
+            workers.forEach(Machine::retire);
+        }
 
         startFrom(savepoint);
-        cluster.controllers().forEach(cluster::boot);
+        workers.forEach(Machine::recommission);
+        cluster.machines().forEach(cluster::boot);
         rescaleToOne();
         count(1);
         pass(TEN_MINUTES);
