@@ -1,5 +1,4 @@
 package dev.tidewater.verify.sim;
-import dev.tidewater.engine.protocol.Settings;
 
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Wiretap;
 import java.util.ArrayList;

@@ -31,14 +31,15 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the store holds is damaged, deleted, or no longer needed. */
-class StoredStateTest extends StagedCounts {
+class StoredStateTest extends StagedSavepoints {
     private static final int TEN_MINUTES = 600;
     private static final int BLOBS = 400;
     private static final String STRAY_RUN = "stray.t1.r1.run";
 
-    private final Catalog catalog = new Catalog(cluster.store().connect("operator"));
     private final List<String> refusals = new ArrayList<>();
     private int refusedWrites;
 
@@ -525,18 +526,24 @@ class StoredStateTest extends StagedCounts {
         assertThat(refusals).anyMatch(why -> why.contains("cannot tell which") && why.contains("new name"));
     }
 
-    @Test
-    void whatAControllerUploadedBeforeItDiedInARepartitioningIsCollected() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatANodeUploadedBeforeItDiedInARepartitioningIsCollected(boolean workersHelp) throws IOException {
         Savepoint savepoint = save();
         endTheJob();
         cluster.kafka().grow(INPUT, 2);
         List<String> orphans = new ArrayList<>();
-        cluster.tap((machine, ports) -> cluster.controllers().contains(machine)
-                ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans))
-                : ports);
+        List<Machine> workers = cluster.workers();
+        List<Machine> uploaders = workersHelp ? workers : cluster.controllers();
+        cluster.tap((machine, ports) ->
+                uploaders.contains(machine) ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans)) : ports);
+        if (!workersHelp) {
+            workers.forEach(Machine::retire);
+        }
 
         startFrom(savepoint);
-        cluster.controllers().forEach(cluster::boot);
+        workers.forEach(Machine::recommission);
+        cluster.machines().forEach(cluster::boot);
         rescaleToOne();
         count(1);
         pass(TEN_MINUTES);
@@ -569,31 +576,6 @@ class StoredStateTest extends StagedCounts {
 
     private void damage(String name) {
         cluster.store().bytesOf(name).orElseThrow()[20] ^= 1;
-    }
-
-    private Savepoint save() throws IOException {
-        operator.client().save("", _ -> {});
-        pass(20);
-        return catalog.list().getFirst().manifest().orElseThrow();
-    }
-
-    private Savepoint saveWithoutTopicIds() throws IOException {
-        Savepoint taken = save();
-        List<Savepoint.Input> unknown = taken.inputs().stream()
-                .map(input -> new Savepoint.Input(input.stage(), input.topic(), input.isInternal(), input.partitions()))
-                .toList();
-        Savepoint old = new Savepoint(
-                taken.id(), taken.job(), taken.label(), taken.takenMillis(), unknown, taken.writers(), taken.parts());
-        catalog.publish(old);
-        return old;
-    }
-
-    private void endTheJob() {
-        cluster.machines().forEach(Machine::losePower);
-        pass(20);
-        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal(), COUNTS.topic(), REJECTS)
-                .forEach(cluster.kafka()::empty);
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
     }
 
     private void startOnAnotherTopicFrom(Savepoint savepoint) {
