@@ -1,4 +1,5 @@
 package dev.tidewater.engine.worker.cache;
+import java.util.function.IntPredicate;
 
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -15,6 +16,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class Prefetches {
     private static final int MAX_PUT_OFF = 32_768;
+    private static final int MAX_PASSED_OVER = 128;
 
     /** The name is a page's own bound, so asking twice gives the same array. */
     private record Wish(CachedKey key, byte[] name) {
@@ -24,11 +26,16 @@ public final class Prefetches {
     }
 
     private final RangeCache cache;
+    private final IntPredicate isAtHand;
     private final BooleanSupplier takeTurn;
     private final SequencedSet<Wish> putOff = new LinkedHashSet<>();
 
-    /** @param takeTurn says whether there is time for one more load now, and counts it */
-    public Prefetches(RangeCache cache, BooleanSupplier takeTurn) {
+    /**
+     * @param isAtHand whether the key with a hash can be read from this worker's disk
+     * @param takeTurn says whether there is time for one more load now, and counts it
+     */
+    public Prefetches(RangeCache cache, IntPredicate isAtHand, BooleanSupplier takeTurn) {
+        this.isAtHand = isAtHand;
         this.cache = cache;
         this.takeTurn = takeTurn;
     }
@@ -36,15 +43,26 @@ public final class Prefetches {
     public void add(CachedKey key, List<byte[]> names) {
         for (byte[] name : names) {
             Wish wish = new Wish(key, name);
-            if (!settle(wish) && putOff.size() < MAX_PUT_OFF) {
+            boolean mustWait = isAtHand.test(key.hash) ? !settle(wish) : wish.isOpen();
+ if (mustWait && putOff.size() < MAX_PUT_OFF) {
                 putOff.add(wish);
             }
         }
     }
 
+    /** Keys land one after another in a move, so those that have not must not hold up the rest. */
     public void catchUp() {
-        while (!putOff.isEmpty() && settle(putOff.getFirst())) {
-            putOff.removeFirst();
+        int passes = Math.min(putOff.size(), MAX_PASSED_OVER);
+        while (!putOff.isEmpty() && passes > 0) {
+            Wish wish = putOff.getFirst();
+            if (!isAtHand.test(wish.key().hash)) {
+                putOff.addLast(wish);
+                passes--;
+            } else if (settle(wish)) {
+                putOff.removeFirst();
+            } else {
+                return;
+            }
         }
     }
 

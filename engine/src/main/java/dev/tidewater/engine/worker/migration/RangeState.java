@@ -86,7 +86,7 @@ public final class RangeState {
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), new Misses());
         this.prefetches =
-                new Prefetches(cache, () -> local && facilities.pacer().takePrefetchTurn());
+                new Prefetches(cache, hash -> local || mayHaveLocally(hash), () -> facilities.pacer().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
                 facilities.ports(),
                 facilities.settings(),

@@ -28,7 +28,7 @@ class PagesOnTheWayTest {
 
     private final CacheBudget memory = new CacheBudget(3_300L * KEYS);
     private final RangeCache cache = new RangeCache(memory, (query, _, _, then) -> then.accept(List.of(read(query))));
-    private final Prefetches prefetches = new Prefetches(cache, () -> true);
+    private final Prefetches prefetches = new Prefetches(cache, _ -> true, () -> true);
     private final StateAccess access = new StateAccess(new StateAccess.Shared(), this::await);
     private final Random random = new Random(1);
     private long commit;

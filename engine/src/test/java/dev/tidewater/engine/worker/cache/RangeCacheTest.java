@@ -165,7 +165,7 @@ class RangeCacheTest {
         storeEntries(0, 100);
         call(0, state -> set(state, "x"));
         boolean[] hasTime = {false};
-        Prefetches prefetches = new Prefetches(cache, () -> hasTime[0]);
+        Prefetches prefetches = new Prefetches(cache, _ -> true, () -> hasTime[0]);
         List<byte[]> names = List.of(entryQuery(0, 50).from());
         queries.clear();
 
@@ -265,6 +265,40 @@ class RangeCacheTest {
     }
 
     @Test
+    void aKeyThatHasLandedPrefetchesWhileOneBeforeItHasNot() {
+        Set<Integer> landed = new HashSet<>();
+        Prefetches prefetches = new Prefetches(cache, landed::contains, () -> true);
+        for (int key = 0; key < 2; key++) {
+            storeEntries(key, 100);
+            call(key, state -> set(state, "x"));
+        }
+        queries.clear();
+        for (int key = 0; key < 2; key++) {
+            prefetches.add(keyOf(key), List.of(entryQuery(key, 50).from()));
+        }
+
+        landed.add(keyOf(1).hash());
+        prefetches.catchUp();
+        assertThat(queries).extracting(query -> (int) query.key()[0]).containsExactly(1);
+
+        landed.add(keyOf(0).hash());
+        prefetches.catchUp();
+        assertThat(queries).extracting(query -> (int) query.key()[0]).containsExactly(1, 0);
+    }
+
+    @Test
+    void aFullCacheTakesAScanOnlyTheThirdTime() {
+        answersInFull = true;
+        storeEntries(0, 700);
+        call(1, state -> set(state, "x".repeat(16_000)));
+        for (int scan = 0; scan < 3; scan++) {
+            assertThat(keyOf(0).pageCount()).isZero();
+            call(0, state -> state.state(MAP).entries());
+        }
+        assertThat(keyOf(0).pageCount()).isPositive();
+    }
+
+    @Test
     void aScanThatIsRepeatedSoonIsCached() {
         answersInFull = true;
         storeEntries(0, 700);
@@ -328,7 +362,7 @@ class RangeCacheTest {
                 return at;
             });
             assertThat(loads - before).as("misses at %d", at).isEqualTo(at == 0 ? 1 : 0);
-            new Prefetches(cache, () -> true).add(keyOf(0), access.prefetches());
+            new Prefetches(cache, _ -> true, () -> true).add(keyOf(0), access.prefetches());
             while (!answers.isEmpty()) {
                 answers.removeFirst().run();
             }
