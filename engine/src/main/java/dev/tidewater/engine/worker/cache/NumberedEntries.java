@@ -57,6 +57,7 @@ final class NumberedEntries<V> {
     private int capacity = GROWTH;
 
     /** @param keyStart where the number begins in a cell's name */
+    @SuppressWarnings("NonApiType") // It sets the capacity.
     NumberedEntries(Codec<V> codec, int keyStart, ArrayList<Map.Entry<Long, V>> entries) {
         this.codec = codec;
         this.keyStart = keyStart;

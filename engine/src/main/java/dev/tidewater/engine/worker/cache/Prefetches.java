@@ -1,5 +1,4 @@
 package dev.tidewater.engine.worker.cache;
-import java.util.function.IntPredicate;
 
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -7,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * Loads the pages that a range's keys are about to walk into. Nothing waits for them.
@@ -44,7 +44,7 @@ public final class Prefetches {
         for (byte[] name : names) {
             Wish wish = new Wish(key, name);
             boolean mustWait = isAtHand.test(key.hash) ? !settle(wish) : wish.isOpen();
- if (mustWait && putOff.size() < MAX_PUT_OFF) {
+            if (mustWait && putOff.size() < MAX_PUT_OFF) {
                 putOff.add(wish);
             }
         }

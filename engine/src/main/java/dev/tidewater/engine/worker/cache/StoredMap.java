@@ -110,7 +110,7 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
         return entries;
     }
 
-    @SuppressWarnings("unchecked") // Then K is Long.
+    @SuppressWarnings({"unchecked", "NonApiType"}) // Then K is Long.
     private @Nullable NumberedEntries<V> numberedInto(ArrayList<?> entries) {
         return keyCodec.equals(Codecs.LONG)
                 ? new NumberedEntries<>(valueCodec, start.length, (ArrayList<Map.Entry<Long, V>>) entries)

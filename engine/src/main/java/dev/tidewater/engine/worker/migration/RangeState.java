@@ -85,8 +85,10 @@ public final class RangeState {
         this.facilities = facilities;
         this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
         this.cache = new RangeCache(facilities.memory(), new Misses());
-        this.prefetches =
-                new Prefetches(cache, hash -> local || mayHaveLocally(hash), () -> facilities.pacer().takePrefetchTurn());
+        this.prefetches = new Prefetches(
+                cache,
+                hash -> local || mayHaveLocally(hash),
+                () -> facilities.pacer().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
                 facilities.ports(),
                 facilities.settings(),
