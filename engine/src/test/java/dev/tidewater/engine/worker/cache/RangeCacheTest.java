@@ -291,11 +291,12 @@ class RangeCacheTest {
         answersInFull = true;
         storeEntries(0, 700);
         call(1, state -> set(state, "x".repeat(16_000)));
+        long keptBytes = cache.loadedBytes();
         for (int scan = 0; scan < 3; scan++) {
-            assertThat(keyOf(0).pageCount()).isZero();
+            assertThat(cache.loadedBytes()).isEqualTo(keptBytes);
             call(0, state -> state.state(MAP).entries());
         }
-        assertThat(keyOf(0).pageCount()).isPositive();
+        assertThat(cache.loadedBytes()).isGreaterThan(keptBytes);
     }
 
     @Test
