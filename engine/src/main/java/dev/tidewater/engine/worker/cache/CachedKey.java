@@ -34,6 +34,9 @@ public final class CachedKey {
 
     private boolean retained;
 
+    /** Whether it has had pages {@linkplain CachedPage#isOnTheWay on its way}. */
+    boolean walks;
+
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
 
@@ -222,6 +225,7 @@ public final class CachedKey {
         byte[] taken = Objects.requireNonNull(old.flat());
         flat = moves ? taken : taken.clone();
         old.flat = moves ? null : taken;
+        walks = old.walks;
         FlatPages.markAsLoaded(flat);
         return flat.length;
     }

@@ -46,6 +46,9 @@ final class CachedPage {
     /** Whether it lies on its key's way through a map, so that the key will be back however long it stays away. */
     boolean isOnTheWay;
 
+    /** Whether the clock last found it idle, and {@linkplain WalkingKeys spared} it. */
+    boolean wasSpared;
+
     CachedPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {
         this.from = from;
         this.until = until;
@@ -66,8 +69,8 @@ final class CachedPage {
         return isOnTheWay && !passed && endsInAMap();
     }
 
-    /** About what such a page takes in a flat key, with its header and bounds. */
-    static int wayBytes(int cellBytes) {
+    /** About what a page takes in a flat key, with its header and bounds. */
+    static int flatBytes(int cellBytes) {
         return cellBytes + 48;
     }
 
@@ -75,6 +78,7 @@ final class CachedPage {
     CachedPage shortenedTo(Page part, SharedNames names) {
         CachedPage page = new CachedPage(names.share(part.from()), names.share(part.until()), part.cells(), writtenIn);
         page.usedLately = false;
+        page.wasSpared = true;
         page.lastCall = lastCall;
         page.walked = walked;
         page.isOnTheWay = isOnTheWay;

@@ -12,19 +12,12 @@ final class Evictor {
     /** A key of this size gives up the pages that it has walked past, rather than take a larger array. */
     private static final int ROOMY_KEY_BYTES = 2048;
 
-    /** A key that has had no event in so many rounds loses even the pages on its way, since it may have stopped for good. */
-    private static final int ROUNDS_ON_THE_WAY = 256;
-
-    private static final double SHARE_OF_WHOLE_PAGES_AHEAD = 0.5;
-    private static final double SHARE_OF_ALL_PAGES_AHEAD = 0.7;
-
-    /** A page that is cut short keeps from this much to twice as much, or else all keys would run out together. */
-    private static final int MIN_SHORT_BYTES = 96;
-
-    private static final int MAX_SHORT_BYTES = 256;
+    /** A page is not cut short for less than this. */
+    private static final int MIN_CUT_BYTES = 128;
 
     private final KeyTable table;
     private final CacheShare share;
+    private final WalkingKeys walking;
 
     /** By hash, the keys with writes that may no longer be in memory. A false positive costs only speed. */
     private final BitSet evictedWrites = new BitSet();
@@ -47,15 +40,10 @@ final class Evictor {
     /** In this round of the hand. */
     private long sparedBytes;
 
-    private long bytesOnTheWay;
-    private int rounds;
-
-    /** {@link #snapshotThrough} as each of the latest rounds ended. */
-    private final long[] snapshotByRound = new long[ROUNDS_ON_THE_WAY];
-
     Evictor(KeyTable table, CacheShare share) {
         this.table = table;
         this.share = share;
+        this.walking = new WalkingKeys(table, share);
     }
 
     boolean hasEvictedWrites(int hash) {
@@ -125,8 +113,7 @@ final class Evictor {
             isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
-                snapshotByRound[Math.floorMod(rounds++, ROUNDS_ON_THE_WAY)] = snapshotThrough;
-                bytesOnTheWay = 0;
+                walking.endRound(snapshotThrough);
                 sparedBytes = 0;
                 unflushedBytes = unflushedBytesPassed;
                 unflushedBytesPassed = 0;
@@ -154,9 +141,8 @@ final class Evictor {
     private void sweepFlat(CachedKey key, byte[] flat) {
         int writtenBytes = FlatPages.bytesWrittenAfter(flat, snapshotThrough);
         unflushedBytesPassed += writtenBytes > 0 ? writtenBytes + key.footprint() : 0;
-        int idleBytes = FlatPages.idleBytesAhead(flat, snapshotThrough);
-        if (idleBytes == 0
-                || (idleBytes != FlatPages.UNKNOWN && takeRoomAhead(key, idleBytes, SHARE_OF_WHOLE_PAGES_AHEAD))) {
+        int idleBytes = FlatPages.idleBytesIfSpared(flat, snapshotThrough);
+        if (idleBytes == 0 || (idleBytes != FlatPages.UNKNOWN && walking.spare(key, idleBytes))) {
             FlatPages.clearUsedLately(flat);
             return;
         }
@@ -179,17 +165,23 @@ final class Evictor {
     }
 
     private void sweep(CachedKey key, CachedPage page) {
-        if (!evicts(key, page)) {
+        int aheadBytes = walking.bytesAheadIn(key, page);
+        page.wasSpared = false;
+        if (page.usedLately || page.writtenIn > snapshotThrough || page.pins > 0) {
+            page.usedLately = false;
             return;
         }
-        share.account(-key.remove(page));
-        int bytes = shortBytesOf(key);
-        if (page.liesAhead()
-                && !isShort(page)
-                && takeRoomAhead(key, CachedPage.wayBytes(bytes), SHARE_OF_ALL_PAGES_AHEAD)) {
-            Page part = share.memory.export.atCursor(key, page, bytes);
-            if (part.cells().length <= MAX_SHORT_BYTES) {
-                share.account(key.add(page.shortenedTo(part, share.memory.editor.names)));
+        boolean isTooLong = aheadBytes > 0 && page.cells.length > aheadBytes + MIN_CUT_BYTES;
+        page.wasSpared = (aheadBytes > 0 || (key.walks && key.pages().hasRecentCellIn(page)))
+                && walking.spare(key, CachedPage.flatBytes(isTooLong ? aheadBytes : page.cells.length));
+        if ((isTooLong || !page.wasSpared) && mayEvict(key, page)) {
+            share.account(-key.remove(page));
+            if (page.wasSpared) {
+                Page part = share.memory.export.atCursor(key, page, aheadBytes);
+                // One large cell is more than was spared.
+                if (part.cells().length <= aheadBytes + MIN_CUT_BYTES) {
+                    share.account(key.add(page.shortenedTo(part, share.memory.editor.names)));
+                }
             }
         }
     }
@@ -206,40 +198,7 @@ final class Evictor {
         }
     }
 
-    /**
-     * A key may step through a map only once in many minutes. If pages that are used once pushed out its read-ahead meanwhile, all keys
-     * would miss at their next step, together. So such pages may keep half of the cache, unless their map ends in them. Beyond that they
-     * are cut short, which costs their keys an earlier prefetch and no miss.
-     */
-    private boolean staysOnTheWay(CachedKey key, CachedPage page) {
-        double limit = isShort(page) ? SHARE_OF_ALL_PAGES_AHEAD : SHARE_OF_WHOLE_PAGES_AHEAD;
-        return page.liesAhead() && takeRoomAhead(key, CachedPage.wayBytes(page.cells.length), limit);
-    }
-
-    private boolean takeRoomAhead(CachedKey key, int bytes, double shareOfCache) {
-        boolean hasStopped = (key.hash + rounds) % ROUNDS_ON_THE_WAY == 0
-                && key.lastCommit() <= snapshotByRound[Math.floorMod(rounds, ROUNDS_ON_THE_WAY)];
-        boolean hasRoom = !hasStopped && bytesOnTheWay + bytes < shareOfCache * share.usedBytes();
-        bytesOnTheWay += hasRoom ? bytes : 0;
-        return hasRoom;
-    }
-
-    private static boolean isShort(CachedPage page) {
-        return page.cells.length <= MAX_SHORT_BYTES;
-    }
-
-    private static int shortBytesOf(CachedKey key) {
-        return MIN_SHORT_BYTES + key.hash % MIN_SHORT_BYTES;
-    }
-
-    private boolean evicts(CachedKey key, CachedPage page) {
-        if (page.usedLately || page.writtenIn > snapshotThrough || page.pins > 0) {
-            page.usedLately = false;
-            return false;
-        }
-        if (staysOnTheWay(key, page)) {
-            return false;
-        }
+    private boolean mayEvict(CachedKey key, CachedPage page) {
         if (page.writtenIn == 0) {
             return true;
         }

@@ -62,6 +62,7 @@ final class FlatPages {
 
     private static final int ON_THE_WAY = 16;
     private static final int ENDS_IN_A_MAP = 32;
+    private static final int SPARED = 64;
 
     private static final int CACHE_LINE_BYTES = 64;
 
@@ -240,18 +241,18 @@ final class FlatPages {
     }
 
     /**
-     * The {@linkplain CachedPage#wayBytes size} of the pages that have not been used lately and have no write after a commit, or
-     * {@link #UNKNOWN} unless they all {@linkplain CachedPage#liesAhead lie ahead}.
+     * The {@linkplain CachedPage#flatBytes size} of the pages that have not been used lately and have no write after a commit, or
+     * {@link #UNKNOWN} unless the clock spared them all last time, and the key has not walked past any since.
      */
-    static int idleBytesAhead(byte[] flat, long throughCommit) {
+    static int idleBytesIfSpared(byte[] flat, long throughCommit) {
         int bytes = 0;
         for (int header = shortAt(flat, HEADERS_START); header < headersEnd(flat); header += HEADER_BYTES) {
             int flags = flat[header + FLAGS];
             if ((flags & USED_LATELY) == 0 && writtenIn(flat, header) <= throughCommit) {
-                if ((flags & (ON_THE_WAY | ENDS_IN_A_MAP | PASSED)) != (ON_THE_WAY | ENDS_IN_A_MAP)) {
+                if ((flags & (SPARED | PASSED)) != SPARED) {
                     return UNKNOWN;
                 }
-                bytes += CachedPage.wayBytes(shortAt(flat, header + CELLS_LENGTH));
+                bytes += CachedPage.flatBytes(shortAt(flat, header + CELLS_LENGTH));
             }
         }
         return bytes;
@@ -352,6 +353,7 @@ final class FlatPages {
                 | (page.passed ? PASSED : 0)
                 | (page.isOnTheWay ? ON_THE_WAY : 0)
                 | (page.endsInAMap() ? ENDS_IN_A_MAP : 0)
+ | (page.wasSpared ? SPARED : 0)
                 | (adjoins ? ADJOINS : 0));
     }
 
@@ -363,6 +365,7 @@ final class FlatPages {
         page.walked = (flat[header + FLAGS] & WALKED) != 0;
         page.passed = (flat[header + FLAGS] & PASSED) != 0;
         page.isOnTheWay = (flat[header + FLAGS] & ON_THE_WAY) != 0;
+        page.wasSpared = (flat[header + FLAGS] & SPARED) != 0;
         return page;
     }
 

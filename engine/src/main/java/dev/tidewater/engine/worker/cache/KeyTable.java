@@ -17,6 +17,10 @@ final class KeyTable {
     /** Only keeps the compiler from dropping the reads that {@link #warm} makes. */
     int touched;
 
+    int size() {
+        return size;
+    }
+
     int capacity() {
         return keys.length;
     }

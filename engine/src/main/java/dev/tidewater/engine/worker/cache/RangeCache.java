@@ -411,6 +411,7 @@ public final class RangeCache {
         CachedPage before = key.lower(from);
         if ((before != null && before.isOnTheWay && Arrays.equals(before.until, from)) || commonNames.count(from)) {
             pages.forEach(page -> page.isOnTheWay = true);
+            key.walks |= pages.stream().anyMatch(CachedPage::liesAhead);
         }
     }
 

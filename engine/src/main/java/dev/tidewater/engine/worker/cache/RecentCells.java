@@ -124,6 +124,16 @@ final class RecentCells extends SortedPages {
         }
     }
 
+    boolean hasRecentCellIn(CachedPage page) {
+        for (int slot = 0; slot < SLOTS; slot++) {
+            byte[] name = nameIn(slot);
+            if (name != null && page.covers(name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Must hear of every page whose cells move. */
     void forgetCellsIn(CachedPage page) {
         if (page == valuePage) {

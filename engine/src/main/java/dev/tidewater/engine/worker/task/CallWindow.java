@@ -54,6 +54,7 @@ final class CallWindow {
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
     private final CallRunner runner;
+    private final int[] nextHashes = new int[EVENTS_PER_SEARCH];
 
     private final Deque<PendingCall> woken = new ArrayDeque<>();
     private final Deque<PendingCall> timersToStart = new ArrayDeque<>();
@@ -330,6 +331,9 @@ final class CallWindow {
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
             long wallMillis = timers == null ? 0 : timers.nowMillis();
             input.lookAhead(this::isAdmitted, (batch, index, rank, watermark, awaitsJudgement) -> {
+                if (rank > before && calls.lastEventRank() == before) {
+                    warmFrom(batch, index);
+                }
                 CachedKey key = rank > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(
@@ -343,6 +347,13 @@ final class CallWindow {
             });
         }
         return calls.lastEventRank() != before;
+    }
+
+    /** If the range has only a part of its partition, some of these keys are other ranges', which wastes a little. */
+    private void warmFrom(InputBatch batch, int index) {
+        int count = Math.min(nextHashes.length, batch.hashes().length - index);
+        System.arraycopy(batch.hashes(), index, nextHashes, 0, count);
+        cache.warm(nextHashes, count);
     }
 
     private boolean isAdmitted(InputBatch batch) {

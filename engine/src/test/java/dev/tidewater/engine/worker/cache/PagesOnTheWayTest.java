@@ -61,6 +61,25 @@ class PagesOnTheWayTest {
     }
 
     @Test
+    void readAheadDoesNotPushOutTheCellsThatItsKeysUsedLast() {
+        keys = 2 * KEYS;
+        missesOfStep(0);
+        for (int key = 0; key < keys; key++) {
+            call(key, map -> map.put(9_000L, "now"));
+            call(key, map -> assertThat(map.get(9_000L)).isNotNull());
+        }
+        for (int round = 0; round < 3; round++) {
+            assertThat(cache.evictor().sweep(Integer.MAX_VALUE)).isTrue();
+        }
+
+        misses = 0;
+        for (int key = 0; key < keys; key++) {
+            call(key, map -> assertThat(map.get(9_000L)).isNotNull());
+        }
+        assertThat(misses).isLessThan(keys / 10);
+    }
+
+    @Test
     void aFlatKeysBriefIsWhatItWouldBeIfTheKeyWereOpened() {
         int compared = 0;
         for (int step = 0; step < 30; step++) {
