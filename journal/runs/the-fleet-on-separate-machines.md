@@ -114,3 +114,8 @@ Many things changed between the two, and so did the machines. The loaders now al
   A worker that is fenced for silence gets no probation, so it was given a range again. That is the next thing to mend.
 - **The shrink's worst second was the brokers'.** The relay took 1.5 s then. In that stretch 200 workers were taking in over 10 GB/s, so the move may have slowed the network that they share.
 - **The grow's tail is long.** 99% of its bytes had landed after about 150 s, and the rest took 50 s more.
+
+## The whole, under faults
+**The question.** A tenth came through a move with faults and the loss of a third of its machines, and no restart has been timed under load at either size. At 320 workers a third is over a hundred failovers at once,
+with eight brokers' elections and 600 GB from the store. Is every answer right then, and do results flow within 10 s of Kafka's return, and within 60 s after everything restarts?
+A round without faults comes first, since the import is most of the cost, and moves have changed.
