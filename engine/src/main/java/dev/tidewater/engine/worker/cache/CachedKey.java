@@ -37,6 +37,9 @@ public final class CachedKey {
     /** Whether it has had pages {@linkplain CachedPage#isOnTheWay on its way}. */
     boolean walks;
 
+    /** How often the clock has passed it since it last found a page in use. */
+    short idleRounds;
+
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
 

@@ -113,7 +113,7 @@ final class Evictor {
             isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
-                walking.endRound(snapshotThrough);
+                walking.endRound();
                 sparedBytes = 0;
                 unflushedBytes = unflushedBytesPassed;
                 unflushedBytesPassed = 0;
@@ -143,7 +143,7 @@ final class Evictor {
         unflushedBytesPassed += writtenBytes > 0 ? writtenBytes + key.footprint() : 0;
         int idleBytes = FlatPages.idleBytesIfSpared(flat, snapshotThrough);
         if (idleBytes == 0 || (idleBytes != FlatPages.UNKNOWN && walking.spare(key, idleBytes))) {
-            FlatPages.clearUsedLately(flat);
+            key.idleRounds = FlatPages.clearUsedLately(flat) ? 0 : key.idleRounds;
             return;
         }
         for (CachedPage page = key.first(); page != null; page = after(key, page)) {
@@ -167,12 +167,13 @@ final class Evictor {
     private void sweep(CachedKey key, CachedPage page) {
         int aheadBytes = walking.bytesAheadIn(key, page);
         page.wasSpared = false;
+        key.idleRounds = page.usedLately ? 0 : key.idleRounds;
         if (page.usedLately || page.writtenIn > snapshotThrough || page.pins > 0) {
             page.usedLately = false;
             return;
         }
         boolean isTooLong = aheadBytes > 0 && page.cells.length > aheadBytes + MIN_CUT_BYTES;
-        page.wasSpared = (aheadBytes > 0 || (key.walks && key.pages().hasRecentCellIn(page)))
+        page.wasSpared = (aheadBytes > 0 || WalkingKeys.isAtWorkIn(key, page))
                 && walking.spare(key, CachedPage.flatBytes(isTooLong ? aheadBytes : page.cells.length));
         if ((isTooLong || !page.wasSpared) && mayEvict(key, page)) {
             share.account(-key.remove(page));
@@ -191,6 +192,7 @@ final class Evictor {
             key.dropPacked();
         }
         key.packedLately = false;
+        WalkingKeys.onPassed(key);
         if (key.isUnused()) {
             key.flatten();
             share.account(-key.footprint());

@@ -40,11 +40,11 @@ final class FlatBriefs {
     }
 
     private static boolean hasExcerpts(byte[] flat) {
-        boolean endedInAMap = false;
-        for (FlatPages.Walk page = new FlatPages.Walk(flat); page.next() && (!endedInAMap || page.adjoins()); ) {
-            endedInAMap = page.endsInAMap();
+        boolean wasOfEntries = false;
+        for (FlatPages.Walk page = new FlatPages.Walk(flat); page.next() && (!wasOfEntries || page.adjoins()); ) {
+            wasOfEntries = page.isOfEntries();
         }
-        return endedInAMap;
+        return wasOfEntries;
     }
 
     /** Adds about so many bytes of a page, from the cell at a cursor on. Returns how many of those the page was too short for. */

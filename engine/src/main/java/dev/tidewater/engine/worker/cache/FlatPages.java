@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.cache;
 
+import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -61,7 +62,7 @@ final class FlatPages {
     private static final int ADJOINS = 8;
 
     private static final int ON_THE_WAY = 16;
-    private static final int ENDS_IN_A_MAP = 32;
+    private static final int OF_ENTRIES = 32;
     private static final int SPARED = 64;
 
     private static final int CACHE_LINE_BYTES = 64;
@@ -119,8 +120,8 @@ final class FlatPages {
             return (flat[header + FLAGS] & PASSED) != 0;
         }
 
-        boolean endsInAMap() {
-            return (flat[header + FLAGS] & ENDS_IN_A_MAP) != 0;
+        boolean isOfEntries() {
+            return (flat[header + FLAGS] & OF_ENTRIES) != 0;
         }
     }
 
@@ -258,10 +259,14 @@ final class FlatPages {
         return bytes;
     }
 
-    static void clearUsedLately(byte[] flat) {
+    /** Returns whether any page had been used. */
+    static boolean clearUsedLately(byte[] flat) {
+        int flags = 0;
         for (int header = shortAt(flat, HEADERS_START); header < headersEnd(flat); header += HEADER_BYTES) {
+            flags |= flat[header + FLAGS];
             flat[header + FLAGS] = (byte) (flat[header + FLAGS] & ~USED_LATELY);
         }
+        return (flags & USED_LATELY) != 0;
     }
 
     /** About how much of the array must stay for the writes after a commit; 0 if there are none. */
@@ -352,8 +357,8 @@ final class FlatPages {
                 | (page.walked ? WALKED : 0)
                 | (page.passed ? PASSED : 0)
                 | (page.isOnTheWay ? ON_THE_WAY : 0)
-                | (page.endsInAMap() ? ENDS_IN_A_MAP : 0)
- | (page.wasSpared ? SPARED : 0)
+                | (CellNames.areEntries(page.from, page.until) ? OF_ENTRIES : 0)
+                | (page.wasSpared ? SPARED : 0)
                 | (adjoins ? ADJOINS : 0));
     }
 

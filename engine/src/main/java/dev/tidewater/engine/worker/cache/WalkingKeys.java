@@ -9,7 +9,7 @@ import java.util.Arrays;
  * read-ahead. It also keeps the cells that it used last, which it needs even sooner. See journal/decisions/a-full-cache.md.
  */
 final class WalkingKeys {
-    /** A key that has had no event in so many rounds is spared nothing, since it may have stopped for good. */
+    /** A key that has not been used in so many rounds is spared nothing, since it may have stopped for good. */
     private static final int IDLE_ROUNDS = 256;
 
     private static final double MAX_SHARE_OF_CACHE = 0.75;
@@ -23,10 +23,6 @@ final class WalkingKeys {
     private final KeyTable table;
     private final CacheShare share;
 
-    /** The last commit that a snapshot held, as each of the latest rounds ended. */
-    private final long[] snapshotByRound = new long[IDLE_ROUNDS];
-
-    private int rounds;
     private long sparedBytes;
 
     /** The row of read-ahead that the hand is in: whose it is, where its last page ended, and how much more it may keep. */
@@ -40,9 +36,12 @@ final class WalkingKeys {
         this.share = share;
     }
 
-    void endRound(long snapshotThrough) {
-        snapshotByRound[Math.floorMod(rounds++, IDLE_ROUNDS)] = snapshotThrough;
+    void endRound() {
         sparedBytes = 0;
+    }
+
+    static void onPassed(CachedKey key) {
+        key.idleRounds = (short) Math.min(key.idleRounds + 1, IDLE_ROUNDS);
     }
 
     /** How much of a page, from its cursor on, is worth keeping as read-ahead. It must be shown all of a key's pages in order. */
@@ -58,11 +57,17 @@ final class WalkingKeys {
         return bytes;
     }
 
+    /** A stretch from the middle of a map does not count. If it is not on the key's way, it was most likely read at random. */
+    static boolean isAtWorkIn(CachedKey key, CachedPage page) {
+        boolean isStretch = page.cells.length > MIN_ROW_BYTES / 2
+                && page.endsInAMap()
+                && CellNames.areEntries(page.from, page.until);
+        return key.walks && !isStretch && key.pages().hasRecentCellIn(page);
+    }
+
     /** Returns whether a key may keep so much more, and then counts it. */
     boolean spare(CachedKey key, int bytes) {
-        boolean hasStopped = (key.hash + rounds) % IDLE_ROUNDS == 0
-                && key.lastCommit() <= snapshotByRound[Math.floorMod(rounds, IDLE_ROUNDS)];
-        boolean isSpared = !hasStopped && sparedBytes + bytes < MAX_SHARE_OF_CACHE * share.usedBytes();
+        boolean isSpared = key.idleRounds < IDLE_ROUNDS && sparedBytes + bytes < MAX_SHARE_OF_CACHE * share.usedBytes();
         sparedBytes += isSpared ? bytes : 0;
         return isSpared;
     }

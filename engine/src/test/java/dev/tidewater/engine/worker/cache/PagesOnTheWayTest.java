@@ -51,9 +51,6 @@ class PagesOnTheWayTest {
         keys = 2 * KEYS;
         missesOfStep(0);
         for (int step = 1; step < 12; step++) {
-            for (int index = 0; index < keys; index++) {
-                cache.key(Codecs.STRING.encode("k" + index)).mark(commit, -1, -1);
-            }
             churn(20 * KEYS);
             assertThat(memory.pressure()).isLessThan(1.01);
             assertThat(missesOfStep(step)).as("misses in step %d", step).isLessThan(KEYS / 4);
