@@ -56,7 +56,7 @@ public final class ClosingTerms {
         ExcessSearches searches = new ExcessSearches(context.ports());
         this.unfinished = new UnfinishedTerms(
                 context, term -> new OutputFinisher(context, term.admission(), term.from(), budget, searches));
-        this.shared = new TermCloser.Shared(budget, searches, unfinished);
+        this.shared = new TermCloser.Shared(budget, searches, new ScopeFinder(context), unfinished);
     }
 
     /** All that has been decided about the member must be durable. */

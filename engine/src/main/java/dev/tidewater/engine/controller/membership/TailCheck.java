@@ -53,6 +53,7 @@ final class TailCheck {
     private final LeaderContext context;
     private final Admission admission;
     private final ExcessSearches searches;
+    private final ScopeFinder scopes;
     private final Runnable onDone;
     private final Set<Partition> refusing = new HashSet<>();
     private final Map<Partition, SequenceEnd> unanswered = new LinkedHashMap<>();
@@ -68,8 +69,9 @@ final class TailCheck {
     private boolean done;
     private long doneMillis;
 
-    TailCheck(LeaderContext context, Admission admission, ExcessSearches searches, Runnable onDone) {
+    TailCheck(LeaderContext context, Admission admission, ExcessSearches searches, ScopeFinder scopes, Runnable onDone) {
         this.searches = searches;
+        this.scopes = scopes;
         this.context = context;
         this.admission = admission;
         this.onDone = onDone;
@@ -129,7 +131,7 @@ final class TailCheck {
         if (unanswered.keySet().stream().allMatch(logged::contains)) {
             begin.accept(logged);
         } else {
-            ScatteredOutputs.findScope(context, admission.term(), begin);
+            scopes.find(admission.term(), begin);
         }
     }
 

@@ -58,7 +58,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     public record LastHeard(long commits, BooleanSupplier isGone) {}
 
     /** What all of a leader's closers share. */
-    record Shared(OutputRecovery.Budget budget, ExcessSearches searches, UnfinishedTerms unfinished) {}
+    record Shared(OutputRecovery.Budget budget, ExcessSearches searches, ScopeFinder scopes, UnfinishedTerms unfinished) {}
 
     /** Each keeps a journal partition to itself, and a worker that keeps dying would add them without end. */
     private static final int MAX_UNFINISHED_TERMS = 1_024;
@@ -108,7 +108,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         this.heard = heard;
         this.shared = shared;
         this.patience = context.settings().tickInterval();
-        this.tail = new TailCheck(context, admission, shared.searches(), this::endIfReady);
+        this.tail = new TailCheck(context, admission, shared.searches(), shared.scopes(), this::endIfReady);
         this.journal = context.journal(admission.journal());
         this.admission = admission;
         this.fence = new JournalRecord.Fence(admission.term());
